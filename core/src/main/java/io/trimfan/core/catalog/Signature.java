@@ -1,0 +1,101 @@
+package io.trimfan.core.catalog;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.base.Joiner;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of features with their full definitions, in canonical order. It determines a payload's layout, so two
+ * processes that agree on the ID agree on every byte. The ID is always computed, never read from input.
+ */
+public final class Signature {
+    private final List<Feature> features;
+    private final Map<String, Integer> indexByName = new HashMap<>();
+    private final SignatureId id;
+
+    private Signature(List<Feature> features) {
+        this.features = features;
+        for (Feature feature : features) {
+            if (indexByName.put(feature.name(), indexByName.size()) != null) {
+                throw invalidArgument("feature '%s' has two different definitions", feature.name());
+            }
+        }
+        id = computeId(features);
+    }
+
+    /** Returns the signature of {@code features}, whose order and repetitions do not matter. */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static Signature of(Collection<Feature> features) {
+        return new Signature(
+                features.stream().distinct().sorted(Feature.CANONICAL_ORDER).toList());
+    }
+
+    public SignatureId getId() {
+        return id;
+    }
+
+    @JsonValue
+    public List<Feature> getFeatures() {
+        return features;
+    }
+
+    /** Returns the index of the named feature in {@link #getFeatures}, or -1. */
+    public int indexOf(String featureName) {
+        return indexByName.getOrDefault(featureName, -1);
+    }
+
+    public @Nullable Feature findFeature(String featureName) {
+        int index = indexOf(featureName);
+        return index < 0 ? null : features.get(index);
+    }
+
+    /** Whether every feature of {@code other} is here with an equal definition. */
+    public boolean containsAll(Signature other) {
+        return other.features.stream().allMatch(feature -> feature.equals(findFeature(feature.name())));
+    }
+
+    // One line per feature with tab-separated fields. Names hold no control characters, so the text is unambiguous.
+    private static SignatureId computeId(List<Feature> features) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        for (Feature feature : features) {
+            String line = Joiner.on('\t')
+                    .join(
+                            feature.name(),
+                            feature.scope(),
+                            feature.type(),
+                            feature.dimension(),
+                            feature.list(),
+                            feature.nullable(),
+                            feature.group());
+            hasher.putString(line + '\n', UTF_8);
+        }
+        ByteBuffer digest = ByteBuffer.wrap(hasher.hash().asBytes());
+        return new SignatureId(digest.getLong(), digest.getLong());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Signature signature && id.equals(signature.id);
+    }
+
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "%s (%d features)".formatted(id, features.size());
+    }
+}

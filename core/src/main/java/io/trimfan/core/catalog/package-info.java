@@ -1,0 +1,5 @@
+/** Feature definitions, their groups, and the signatures that models derive from them. */
+@NullMarked
+package io.trimfan.core.catalog;
+
+import org.jspecify.annotations.NullMarked;

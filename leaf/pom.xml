@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.trimfan</groupId>
+    <artifactId>trimfan</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>trimfan-leaf</artifactId>
+  <description>The leaf server.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-registry</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
