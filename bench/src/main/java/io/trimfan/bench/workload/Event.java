@@ -1,0 +1,169 @@
+package io.trimfan.bench.workload;
+
+import static io.trimfan.bench.workload.Ranges.checkAtLeast;
+import static io.trimfan.bench.workload.Ranges.checkRange;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A rollout step, fault or traffic change during a run. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Event.Canary.class, name = "canary"),
+    @JsonSubTypes.Type(value = Event.Promote.class, name = "promote"),
+    @JsonSubTypes.Type(value = Event.Rollback.class, name = "rollback"),
+    @JsonSubTypes.Type(value = Event.Kill.class, name = "kill"),
+    @JsonSubTypes.Type(value = Event.Pause.class, name = "pause"),
+    @JsonSubTypes.Type(value = Event.Isolate.class, name = "isolate"),
+    @JsonSubTypes.Type(value = Event.Slow.class, name = "slow"),
+    @JsonSubTypes.Type(value = Event.ShiftPopularity.class, name = "shift_popularity")
+})
+public sealed interface Event {
+    /** Returns the time after the end of the warm-up. */
+    double atSeconds();
+
+    /** The kind of process that a fault selects. */
+    enum Role {
+        ROOT,
+        LEAF,
+        REGISTRY,
+        FEATURE_STORE;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** The disk with which a killed process restarts. {@code STALE} is a copy from the start of the run. */
+    enum Disk {
+        @JsonProperty("intact")
+        INTACT,
+        @JsonProperty("empty")
+        EMPTY,
+        @JsonProperty("stale")
+        STALE
+    }
+
+    /** A change to one model's deployment. */
+    sealed interface Rollout extends Event {
+        /** Returns an index into {@link Workload#models}. */
+        int model();
+    }
+
+    /** A failure of {@code count} processes of one role, drawn from the seed. */
+    sealed interface Fault extends Event {
+        Role role();
+
+        int count();
+
+        /** Returns the partition whose replicas are drawn, or null for at most one replica per partition. */
+        @Nullable
+        Integer partition();
+    }
+
+    /** Publishes the model's next version and puts it on {@code percent} of its leaves. */
+    record Canary(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+            @JsonProperty(required = true) int model,
+            @JsonProperty(required = true) double percent,
+            int addedFeatureCount,
+            int removedFeatureCount,
+            boolean newFeatures)
+            implements Rollout {
+        public Canary {
+            checkRange("percent", percent, 0, 100);
+            checkAtLeast("added_feature_count", addedFeatureCount, 0);
+            checkAtLeast("removed_feature_count", removedFeatureCount, 0);
+        }
+    }
+
+    /** Puts the canary on every leaf. */
+    record Promote(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+            @JsonProperty(required = true) int model) implements Rollout {}
+
+    /** Ends the canary, or with none running, undoes the last promotion. */
+    record Rollback(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+            @JsonProperty(required = true) int model) implements Rollout {}
+
+    /** SIGKILL, then a restart if {@code restartAfterSeconds} is set. */
+    record Kill(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+            @JsonSetter(nulls = Nulls.FAIL) Role role,
+            int count,
+            @Nullable Integer partition,
+            @JsonProperty("restart_after_s") @Nullable Double restartAfterSeconds,
+            Disk disk)
+            implements Fault {
+        public Kill {
+            checkAtLeast("restart_after_s", requireNonNullElse(restartAfterSeconds, 0.0), 0);
+            disk = requireNonNullElse(disk, Disk.INTACT);
+        }
+    }
+
+    /** SIGSTOP, then SIGCONT. */
+    record Pause(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+            @JsonSetter(nulls = Nulls.FAIL) Role role,
+            int count,
+            @Nullable Integer partition,
+
+            @JsonProperty(value = "duration_s", required = true)
+            double durationSeconds)
+            implements Fault {
+        public Pause {
+            checkAtLeast("duration_s", durationSeconds, 0);
+        }
+    }
+
+    /** Drops traffic, without resets, between the drawn processes and every process of role {@code from}. */
+    record Isolate(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+            @JsonSetter(nulls = Nulls.FAIL) Role role,
+            int count,
+            @Nullable Integer partition,
+            @JsonSetter(nulls = Nulls.FAIL) Role from,
+
+            @JsonProperty(value = "duration_s", required = true)
+            double durationSeconds)
+            implements Fault {
+        public Isolate {
+            checkAtLeast("duration_s", durationSeconds, 0);
+        }
+    }
+
+    /** Delays everything that the drawn processes send. */
+    record Slow(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+            @JsonSetter(nulls = Nulls.FAIL) Role role,
+            int count,
+            @Nullable Integer partition,
+
+            @JsonProperty(value = "delay_ms", required = true)
+            double delayMillis,
+
+            @JsonProperty(value = "duration_s", required = true)
+            double durationSeconds)
+            implements Fault {
+        public Slow {
+            checkAtLeast("delay_ms", delayMillis, 0);
+            checkAtLeast("duration_s", durationSeconds, 0);
+        }
+    }
+
+    /** Draws a new popularity order, which makes every cache cold. */
+    record ShiftPopularity(
+            @JsonProperty(value = "at_s", required = true) double atSeconds) implements Event {}
+}

@@ -1,0 +1,122 @@
+package io.trimfan.bench.workload;
+
+import static io.trimfan.bench.workload.Ranges.checkAtLeast;
+import static io.trimfan.bench.workload.Ranges.checkRange;
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.trimfan.core.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * One workload file, as docs/benchmarks.md describes it. All data, models and requests derive from {@code seed}.
+ *
+ * @param events sorted by time; events with equal times keep the file's order
+ */
+public record Workload(
+        @JsonSetter(nulls = Nulls.FAIL) String name,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) String description,
+        @JsonProperty(required = true) long seed,
+
+        @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+        List<FeatureFamily> features,
+
+        int userCount,
+        int candidateCount,
+
+        @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+        List<ModelShape> models,
+
+        int partitionCount,
+        int replicaCount,
+        int rootCount,
+        @JsonProperty(required = true) int rootCacheMegabytes,
+        @JsonSetter(nulls = Nulls.FAIL) Traffic traffic,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+        List<Event> events) {
+
+    public Workload {
+        checkAtLeast("the length of features", features.size(), 1);
+        checkAtLeast("the length of models", models.size(), 1);
+        checkAtLeast("user_count", userCount, 1);
+        checkAtLeast(
+                "candidate_count",
+                candidateCount,
+                traffic.candidatesPerRequest().max());
+        checkAtLeast("partition_count", partitionCount, 1);
+        checkAtLeast("replica_count", replicaCount, 1);
+        checkAtLeast("root_count", rootCount, 1);
+        checkAtLeast("root_cache_megabytes", rootCacheMegabytes, 0);
+        for (Event event : events) {
+            checkAtLeast("at_s", event.atSeconds(), 0);
+            if (event instanceof Event.Rollout rollout) {
+                checkRange("model", rollout.model(), 0, Math.min(models.size(), partitionCount) - 1);
+            } else if (event instanceof Event.Fault fault) {
+                checkFault(fault, partitionCount);
+            }
+        }
+        events = events.stream()
+                .sorted(Comparator.comparingDouble(Event::atSeconds))
+                .toList();
+    }
+
+    public static Workload read(Path file) {
+        try {
+            return Json.parse(Files.readAllBytes(file), Workload.class, "workload " + file);
+        } catch (IOException e) {
+            throw invalidArgument("cannot read workload %s: %s", file, e);
+        }
+    }
+
+    public static Workload parse(byte[] json) {
+        return Json.parse(json, Workload.class, "workload");
+    }
+
+    public static String getPartitionName(int partitionIndex) {
+        return "p" + partitionIndex;
+    }
+
+    public static String getModelName(int modelIndex) {
+        return "model-" + modelIndex;
+    }
+
+    public int getModelIndex(int partitionIndex) {
+        return partitionIndex % models.size();
+    }
+
+    /** Returns a workload with the same data, models and topology. */
+    public Workload withSchedule(Traffic newTraffic, List<Event> newEvents) {
+        return new Workload(
+                name,
+                description,
+                seed,
+                features,
+                userCount,
+                candidateCount,
+                models,
+                partitionCount,
+                replicaCount,
+                rootCount,
+                rootCacheMegabytes,
+                newTraffic,
+                newEvents);
+    }
+
+    private static void checkFault(Event.Fault fault, int partitionCount) {
+        checkAtLeast("count", fault.count(), 1);
+        Integer partition = fault.partition();
+        if (partition != null) {
+            if (fault.role() != Event.Role.LEAF) {
+                throw invalidArgument("partition=%d requires role 'leaf', got '%s'", partition, fault.role());
+            }
+            checkRange("partition", partition, 0, partitionCount - 1);
+        }
+    }
+}
