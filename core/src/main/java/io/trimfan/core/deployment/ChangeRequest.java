@@ -1,0 +1,23 @@
+package io.trimfan.core.deployment;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import java.time.Instant;
+
+/** Who asks for a change to a deployment, when and why. {@code reason} may be empty. */
+public record ChangeRequest(String user, Instant time, String reason) {
+    public static final int MAX_TEXT_LENGTH = 1000;
+
+    public ChangeRequest {
+        if (Math.max(user.length(), reason.length()) > MAX_TEXT_LENGTH) {
+            throw invalidArgument(
+                    "user has %d characters and reason has %d, expected at most %d each",
+                    user.length(), reason.length(), MAX_TEXT_LENGTH);
+        }
+    }
+
+    /** Returns a request made now. */
+    public static ChangeRequest of(String user, String reason) {
+        return new ChangeRequest(user, Instant.now(), reason);
+    }
+}

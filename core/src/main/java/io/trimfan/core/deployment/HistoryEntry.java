@@ -1,0 +1,31 @@
+package io.trimfan.core.deployment;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Instant;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** One change to a deployment, with the versions that it resulted in. */
+public record HistoryEntry(
+        Action action,
+        Instant time,
+        String user,
+        String reason,
+        String stableVersion,
+        @Nullable String canaryVersion,
+        double canaryPercent) {
+    /** The command that made the change. */
+    public enum Action {
+        DEPLOY,
+        CANARY,
+        PROMOTE,
+        ROLLBACK,
+        UNDEPLOY;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+}
