@@ -92,6 +92,17 @@ public record Feature(
         return Math.max(dimension, 1);
     }
 
+    @JsonIgnore
+    public boolean isScalar() {
+        return dimension == 0 && !list;
+    }
+
+    /** Returns the size in bytes of a non-null value that is not a list. */
+    @JsonIgnore
+    public int getValueSize() {
+        return getElementCount() * type.getByteWidth();
+    }
+
     private static void checkName(String description, String name) {
         if (name.isEmpty()
                 || name.length() > MAX_NAME_LENGTH

@@ -1,0 +1,10 @@
+package io.trimfan.core.column;
+
+/** Numbered columns that can be copied into a payload. Each call takes many columns, to amortize the dispatch. */
+public interface ColumnSource {
+    /** Returns the total size of the columns' values, without presence bits. */
+    long getValueSize(int[] columns);
+
+    /** Appends the presence bits and the values of the columns, in the given order. */
+    void writeColumns(int[] columns, PayloadWriter writer);
+}

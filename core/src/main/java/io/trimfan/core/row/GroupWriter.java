@@ -1,0 +1,207 @@
+package io.trimfan.core.row;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import io.trimfan.core.Bytes;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.row.GroupLayout.SparseSection;
+import io.trimfan.core.value.ElementCodec;
+import io.trimfan.core.value.FeatureValue;
+import java.util.Arrays;
+
+/**
+ * Packs rows of one group, allocating only the result. Set features in any order by their index in the layout, then
+ * call {@link #finish}. After a setter fails, call {@link #reset} to discard the row. Not thread-safe.
+ */
+public final class GroupWriter {
+    private final GroupLayout layout;
+    private final Feature[] features;
+    private final byte[] prefix;
+    private final long[] sparseElementByBit;
+    private final boolean[] required;
+    private final boolean[] missing;
+    private final boolean[] noneMissing;
+
+    // Where a vector or list is staged: the prefix, or its own array if it belongs to the variable section.
+    private final byte[][] buffers;
+
+    public GroupWriter(GroupLayout layout) {
+        this.layout = layout;
+        features = layout.features;
+        prefix = new byte[layout.prefixSize];
+        sparseElementByBit = new long[layout.featureByBit.length];
+        required = new boolean[features.length];
+        buffers = new byte[features.length][];
+        byte[] empty = new byte[0];
+        for (int index = 0; index < features.length; index++) {
+            required[index] = !features[index].nullable();
+            buffers[index] = GroupLayout.isFixed(features[index]) ? prefix : empty;
+        }
+        missing = required.clone();
+        noneMissing = new boolean[features.length];
+    }
+
+    public GroupLayout getLayout() {
+        return layout;
+    }
+
+    public void setNull(int featureIndex) {
+        ElementCodec.checkNullable(features[featureIndex]);
+        Bytes.clearBit(prefix, layout.presenceBits[featureIndex]);
+    }
+
+    /** Sets a scalar; a bool is 0 or 1. */
+    public void setLong(int featureIndex, long value) {
+        setScalar(featureIndex, ElementCodec.encodeLong(features[featureIndex], value));
+    }
+
+    /** Sets a scalar; a NaN sets a nullable one to null. */
+    public void setDouble(int featureIndex, double value) {
+        if (ElementCodec.isNull(features[featureIndex], value)) {
+            setNull(featureIndex);
+        } else {
+            setScalar(featureIndex, ElementCodec.encodeDouble(features[featureIndex], value));
+        }
+    }
+
+    /** Sets a scalar from decimal text; {@code NaN} sets a nullable one to null. */
+    public void setText(int featureIndex, String text) {
+        if (ElementCodec.isNull(features[featureIndex], text)) {
+            setNull(featureIndex);
+        } else {
+            setScalar(featureIndex, ElementCodec.encodeText(features[featureIndex], text));
+        }
+    }
+
+    /** Sets a vector or list to {@code values[offset, offset + length)}. */
+    public void setLongs(int featureIndex, long[] values, int offset, int length) {
+        Feature feature = features[featureIndex];
+        int width = feature.type().getByteWidth();
+        int start = reserveElements(featureIndex, length);
+        for (int index = 0; index < length; index++) {
+            long element = ElementCodec.encodeLong(feature, values[offset + index]);
+            Bytes.setElement(buffers[featureIndex], start + index * width, width, element);
+        }
+    }
+
+    /** Sets a vector or list to {@code values[offset, offset + length)}. */
+    public void setDoubles(int featureIndex, double[] values, int offset, int length) {
+        Feature feature = features[featureIndex];
+        int width = feature.type().getByteWidth();
+        int start = reserveElements(featureIndex, length);
+        for (int index = 0; index < length; index++) {
+            long element = ElementCodec.encodeDouble(feature, values[offset + index]);
+            Bytes.setElement(buffers[featureIndex], start + index * width, width, element);
+        }
+    }
+
+    public void setValue(int featureIndex, FeatureValue value) {
+        Feature feature = features[featureIndex];
+        value.checkAssignableTo(feature);
+        if (value.isNull()) {
+            setNull(featureIndex);
+        } else if (feature.isScalar()) {
+            setScalar(featureIndex, value.getEncoded(0));
+        } else {
+            int width = feature.type().getByteWidth();
+            int start = reserveElements(featureIndex, value.getLength());
+            for (int index = 0; index < value.getLength(); index++) {
+                Bytes.setElement(buffers[featureIndex], start + index * width, width, value.getEncoded(index));
+            }
+        }
+    }
+
+    /**
+     * Returns the row and resets this writer, also on failure. A nullable feature that was not set is null; any other
+     * is an error.
+     */
+    public PackedGroup finish() {
+        try {
+            int missingIndex = Arrays.mismatch(missing, noneMissing);
+            if (missingIndex >= 0) {
+                throw invalidArgument("feature '%s' is missing, and is not nullable", features[missingIndex].name());
+            }
+            return new PackedGroup(layout, packRow());
+        } finally {
+            reset();
+        }
+    }
+
+    /** Discards the values set so far. */
+    public void reset() {
+        Arrays.fill(prefix, 0, layout.presenceSize, (byte) 0);
+        System.arraycopy(required, 0, missing, 0, missing.length);
+    }
+
+    private void setScalar(int featureIndex, long element) {
+        Feature feature = features[featureIndex];
+        if (!feature.isScalar()) {
+            throw invalidArgument("feature '%s' has a scalar value, expected an array", feature.name());
+        }
+        int bit = layout.presenceBits[featureIndex];
+        if (bit >= 0) {
+            Bytes.setBit(prefix, bit);
+            sparseElementByBit[bit] = element;
+        } else {
+            Bytes.setElement(
+                    prefix, layout.fixedOffsets[featureIndex], feature.type().getByteWidth(), element);
+            missing[featureIndex] = false;
+        }
+    }
+
+    /** Marks a vector or list as set, and returns the offset of its first element in its buffer. */
+    private int reserveElements(int featureIndex, int length) {
+        Feature feature = features[featureIndex];
+        if (feature.isScalar()) {
+            throw invalidArgument("feature '%s' has an array value, expected a scalar", feature.name());
+        }
+        ElementCodec.checkLength(feature, length);
+        missing[featureIndex] = false;
+        if (GroupLayout.isFixed(feature)) {
+            return layout.fixedOffsets[featureIndex];
+        }
+        if (feature.nullable()) {
+            Bytes.setBit(prefix, layout.presenceBits[featureIndex]);
+        }
+        int start = feature.list() ? Integer.BYTES : 0;
+        buffers[featureIndex] = Bytes.ensureCapacity(
+                buffers[featureIndex], start + (long) length * feature.type().getByteWidth());
+        if (feature.list()) {
+            Bytes.setInt(buffers[featureIndex], 0, length);
+        }
+        return start;
+    }
+
+    private byte[] packRow() {
+        long size = prefix.length;
+        for (SparseSection section : layout.sparseSections) {
+            size += (long) section.countValues(prefix, 0) * section.width();
+        }
+        for (int index : layout.variableFeatures) {
+            size += getStagedSize(index);
+        }
+        byte[] bytes = Arrays.copyOf(prefix, layout.checkGroupSize(size));
+        int offset = prefix.length;
+        for (SparseSection section : layout.sparseSections) {
+            for (int bit = 0; bit < section.bitCount(); bit += Long.SIZE) {
+                for (long word = section.getPresenceWord(prefix, 0, bit); word != 0; word &= word - 1) {
+                    long element = sparseElementByBit[section.firstBit() + bit + Long.numberOfTrailingZeros(word)];
+                    Bytes.setElement(bytes, offset, section.width(), element);
+                    offset += section.width();
+                }
+            }
+        }
+        for (int index : layout.variableFeatures) {
+            int valueSize = getStagedSize(index);
+            System.arraycopy(buffers[index], 0, bytes, offset, valueSize);
+            offset += valueSize;
+        }
+        return bytes;
+    }
+
+    private int getStagedSize(int featureIndex) {
+        return layout.isPresent(featureIndex, prefix, 0)
+                ? layout.getVariableSize(featureIndex, buffers[featureIndex], 0)
+                : 0;
+    }
+}
