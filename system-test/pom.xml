@@ -9,6 +9,11 @@
   <artifactId>trimfan-system-test</artifactId>
   <description>Tests across modules: architecture, simulation and real processes.</description>
 
+  <properties>
+    <system-test.forks>1</system-test.forks>
+    <forkCount>${system-test.forks}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.trimfan</groupId>

@@ -1,0 +1,25 @@
+package io.trimfan.cli;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.launcher.ClusterFile;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The mixin through which a command finds its cluster. */
+public final class ClusterOption {
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            defaultValue = "${env:TRIMFAN_CLUSTER}",
+            description = "The cluster's cluster.yaml. Default: the environment variable TRIMFAN_CLUSTER.")
+    private @Nullable Path file;
+
+    public ClusterFile readClusterFile() {
+        if (file == null) {
+            throw TrimfanException.invalidArgument(
+                    "no cluster is selected: pass --cluster FILE or set TRIMFAN_CLUSTER");
+        }
+        return ClusterFile.read(file);
+    }
+}

@@ -1,0 +1,81 @@
+package io.trimfan.cli;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code trimfan} command. */
+@Command(name = "trimfan", description = "Scores candidates on many models, sending each only the features it reads.")
+public final class Main {
+    /** In the order that {@code --help} lists them. */
+    private static final Class<?>[] SUBCOMMANDS = {
+        // Local clusters
+
+        // Features
+
+        // Models and rollouts
+
+        // Nodes
+
+        // Benchmarks
+
+    };
+
+    private static final Set<String> NODE_COMMANDS = Set.of("root", "leaf", "registry");
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Print this help.")
+    boolean helpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Print the version.")
+    boolean versionRequested;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        if (arguments.length > 0 && NODE_COMMANDS.contains(arguments[0])) {
+            LoggingConfigurator.selectNodeLevels();
+        }
+        System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    /** Returns a parser for {@code arguments}. Tests redirect its output before they execute it. */
+    public static CommandLine createCommandLine(String... arguments) {
+        CommandLine commandLine = new CommandLine(new Main());
+        commandLine
+                .getCommandSpec()
+                .version("trimfan " + Main.class.getPackage().getImplementationVersion());
+        for (Class<?> type : selectSubcommands(arguments)) {
+            CommandLine subcommand = new CommandLine(type);
+            if (NODE_COMMANDS.contains(subcommand.getCommandName())) {
+                NodeConfiguration.install(subcommand);
+            }
+            commandLine.addSubcommand(subcommand);
+        }
+        ErrorHandler errorHandler = new ErrorHandler();
+        return Converters.register(commandLine)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(110)
+                .setUsageHelpLongOptionsMaxWidth(32)
+                .setParameterExceptionHandler(errorHandler)
+                .setExecutionExceptionHandler(errorHandler);
+    }
+
+    /** Picocli inspects every registered command by reflection, so only the one that will run is registered. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        for (Class<?> type : SUBCOMMANDS) {
+            if (arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0])) {
+                return List.of(type);
+            }
+        }
+        return Arrays.asList(SUBCOMMANDS);
+    }
+}

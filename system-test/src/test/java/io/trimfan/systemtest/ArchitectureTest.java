@@ -1,0 +1,73 @@
+package io.trimfan.systemtest;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("-tests.jar"))
+            .importPackages("io.trimfan");
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            core      | core
+            api       | api
+            model     | core
+            node      | core
+            store     | core
+            ingest    | core store
+            transport | core node
+            registry  | core node
+            launcher  | core node registry store
+            leaf      | core node registry transport model
+            root      | core node registry transport store api
+            bench     | core node registry store api model launcher
+            """)
+    void moduleUsesOnlyItsAllowedDependencies(String module, String allowedModules) {
+        String[] allowedPackages = Pattern.compile(" ")
+                .splitAsStream(module + " " + allowedModules)
+                .map(name -> "io.trimfan." + name + "..")
+                .toArray(String[]::new);
+        noClasses()
+                .that()
+                .resideInAPackage("io.trimfan." + module + "..")
+                .should()
+                .dependOnClassesThat(resideInAPackage("io.trimfan..").and(not(resideInAnyPackage(allowedPackages))))
+                .allowEmptyShould(true)
+                .check(CLASSES);
+    }
+
+    @Test
+    void coreDoesNoIo() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.trimfan.core..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "io.netty..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void benchmarkSharesNoProjectionOrVectorScoringCodeWithTheServers() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.trimfan.bench..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("io\\.trimfan\\.(model\\.vector\\..*|core\\..*\\.(Projector|Projection|ColumnBatch))")
+                .allowEmptyShould(true)
+                .check(CLASSES);
+    }
+}
