@@ -32,6 +32,8 @@
           <execution>
             <!-- Other modules' property tests reuse the generators of catalogs and values. -->
             <goals><goal>test-jar</goal></goals>
+            <!-- Dependent modules resolve this jar even under maven.test.skip. -->
+            <configuration><skip>false</skip></configuration>
           </execution>
         </executions>
       </plugin>
