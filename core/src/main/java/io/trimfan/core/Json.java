@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
@@ -35,8 +36,13 @@ public final class Json {
 
     /** Parses one JSON document. {@code description} names it in the error message. */
     public static <T> T parse(byte[] json, Class<T> type, String description) {
+        return parse(MAPPER, json, type, description);
+    }
+
+    /** Parses with {@code mapper}, for formats whose conventions are not the project's. */
+    public static <T> T parse(ObjectMapper mapper, byte[] json, Class<T> type, String description) {
         try {
-            T value = MAPPER.readerFor(type)
+            T value = mapper.readerFor(type)
                     .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                     .readValue(json);
             if (value == null) {
@@ -59,6 +65,8 @@ public final class Json {
         } else if (error instanceof UnrecognizedPropertyException unknown) {
             cause = "unknown key '%s', expected one of %s"
                     .formatted(unknown.getPropertyName(), unknown.getKnownPropertyIds());
+        } else if (error instanceof InvalidNullException invalidNull && invalidNull.getPropertyName() != null) {
+            cause = "key '%s' is missing or holds null".formatted(invalidNull.getPropertyName());
         }
         JsonLocation location = parseError.getLocation();
         return location == null

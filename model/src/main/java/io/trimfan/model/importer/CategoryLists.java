@@ -1,0 +1,43 @@
+package io.trimfan.model.importer;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMap;
+import io.trimfan.model.tree.InputEncoding;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Interprets the category list of a data frame column. Both libraries train on codes, which are indexes into that
+ * list, and apply the list again when they predict from a data frame.
+ *
+ * <p>If the categories are integers, the feature holds the category, as the data frame did. No feature type holds
+ * strings, so for those the feature holds the code.
+ */
+final class CategoryLists {
+    private CategoryLists() {}
+
+    /** Whether a feature's values differ from the codes that the trees test. */
+    static boolean requiresEncoding(List<JsonNode> categories) {
+        return categories.stream().noneMatch(JsonNode::isTextual)
+                && IntStream.range(0, categories.size())
+                        .anyMatch(code -> categories.get(code).asDouble() != code);
+    }
+
+    static InputEncoding.CategoryCodes createEncoding(String columnName, List<JsonNode> categories) {
+        Map<Long, Integer> codeByCategory = new LinkedHashMap<>();
+        for (JsonNode category : categories) {
+            boolean isInteger =
+                    category.isBoolean() || (category.canConvertToExactIntegral() && category.canConvertToLong());
+            if (!isInteger || codeByCategory.put(category.asLong(), codeByCategory.size()) != null) {
+                throw invalidArgument(
+                        "feature '%.300s' has category %.100s, expected distinct int64 or string categories",
+                        columnName, category);
+            }
+        }
+        return new InputEncoding.CategoryCodes(ImmutableMap.copyOf(codeByCategory));
+    }
+}

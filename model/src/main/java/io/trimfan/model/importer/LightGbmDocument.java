@@ -1,0 +1,69 @@
+package io.trimfan.model.importer;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Splits a LightGBM text model into its sections. It decodes one tree at a time, to limit peak memory. */
+final class LightGbmDocument {
+    private static final String TREE_PREFIX = "Tree=";
+    private static final String END_OF_TREES = "end of trees";
+    private static final String PANDAS_PREFIX = "pandas_categorical:";
+
+    private final byte[] text;
+
+    LightGbmDocument(byte[] text) {
+        this.text = text;
+    }
+
+    LightGbmSection readHeader() {
+        LightGbmSection header = new LightGbmSection();
+        streamLines().takeWhile(line -> !isSectionBoundary(line)).forEach(header::addLine);
+        return header;
+    }
+
+    void forEachTree(Consumer<LightGbmSection> consumer) {
+        LightGbmSection tree = null;
+        for (Iterator<String> lines = streamLines().iterator(); lines.hasNext(); ) {
+            String line = lines.next();
+            if (isSectionBoundary(line)) {
+                if (tree != null) {
+                    consumer.accept(tree);
+                }
+                if (line.equals(END_OF_TREES)) {
+                    return;
+                }
+                tree = new LightGbmSection();
+            } else if (tree != null) {
+                tree.addLine(line);
+            }
+        }
+        throw invalidArgument("LightGBM model is truncated: the line '%s' is missing", END_OF_TREES);
+    }
+
+    /** Returns the JSON array of category lists that the Python package appends, which is empty if there is none. */
+    String readPandasCategories() {
+        return streamLines()
+                .filter(line -> line.startsWith(PANDAS_PREFIX))
+                .map(line -> line.substring(PANDAS_PREFIX.length()))
+                .filter(json -> !json.equals("null"))
+                .findFirst()
+                .orElse("[]");
+    }
+
+    private static boolean isSectionBoundary(String line) {
+        return line.startsWith(TREE_PREFIX) || line.equals(END_OF_TREES);
+    }
+
+    private Stream<String> streamLines() {
+        return new BufferedReader(new InputStreamReader(new ByteArrayInputStream(text), UTF_8))
+                .lines()
+                .filter(line -> !line.isEmpty());
+    }
+}

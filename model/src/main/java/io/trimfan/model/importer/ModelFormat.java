@@ -1,0 +1,79 @@
+package io.trimfan.model.importer;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.trimfan.core.Json;
+import io.trimfan.core.TrimfanException;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The supported model file formats, which are recognized by content. */
+public enum ModelFormat {
+    LINEAR,
+    XGBOOST_JSON,
+    XGBOOST_UBJSON,
+    LIGHTGBM_TEXT;
+
+    private static final int PREFIX_LENGTH = 1024;
+    private static final Pattern LIGHTGBM_PREFIX = Pattern.compile("tree\\R");
+    // An object whose first key starts with the type marker of its length.
+    private static final Pattern UBJSON_PREFIX = Pattern.compile("\\{[iUIlL]");
+    private static final Pattern JSON_PREFIX = Pattern.compile("(\\xEF\\xBB\\xBF)?\\s*[{\\[]");
+    private static final Pattern PICKLE_PREFIX = Pattern.compile("\\x80[\\x02-\\x05]");
+
+    public static ModelFormat detectFormat(byte[] artifact) {
+        String prefix = new String(artifact, 0, Math.min(artifact.length, PREFIX_LENGTH), ISO_8859_1);
+        if (LIGHTGBM_PREFIX.matcher(prefix).lookingAt()) {
+            return LIGHTGBM_TEXT;
+        }
+        if (UBJSON_PREFIX.matcher(prefix).lookingAt()) {
+            return XGBOOST_UBJSON;
+        }
+        if (JSON_PREFIX.matcher(prefix).lookingAt()) {
+            return detectJsonFormat(artifact);
+        }
+        throw createFormatError(PICKLE_PREFIX.matcher(prefix).lookingAt() ? "a Python pickle" : "in an unknown format");
+    }
+
+    private static ModelFormat detectJsonFormat(byte[] artifact) {
+        try (JsonParser parser = Json.MAPPER.createParser(artifact)) {
+            if (parser.nextToken() == JsonToken.START_ARRAY) {
+                throw createFormatError("a JSON array, such as XGBoost's dump_model() writes");
+            }
+            for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+                if (key.equals("format")) {
+                    return LINEAR;
+                }
+                if (key.equals("learner")) {
+                    return XGBOOST_JSON;
+                }
+                if (key.equals("tree_info")) {
+                    throw createFormatError("the output of LightGBM's dump_model()");
+                }
+                parser.nextToken();
+                parser.skipChildren();
+            }
+        } catch (IOException e) {
+            throw invalidArgument("model file is invalid JSON: %s", e.getMessage());
+        }
+        throw createFormatError("a JSON object without the key 'format' or 'learner'");
+    }
+
+    private static TrimfanException createFormatError(String description) {
+        return invalidArgument(
+                "model file is %s; expected XGBoost JSON or UBJSON from save_model(), LightGBM text from"
+                        + " save_model(), or JSON with \"format\":\"linear\"",
+                description);
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,75 @@
+package io.trimfan.model.importer;
+
+import static com.fasterxml.jackson.annotation.Nulls.AS_EMPTY;
+import static com.fasterxml.jackson.annotation.Nulls.SET;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.trimfan.core.Json;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of XGBoost's model schema that affect predictions, under XGBoost's own names. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared, and boxing would multiply a large model's memory.
+record XgboostDocument(int[] version, Learner learner) {
+    // XGBoost 2 writes a bare NaN as the threshold of a categorical split.
+    private static final ObjectMapper MAPPER = ModelJson.createMapperBuilder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+
+    static XgboostDocument parse(byte[] json) {
+        return Json.parse(MAPPER, json, XgboostDocument.class, "XGBoost model");
+    }
+
+    record Learner(
+            @JsonSetter(nulls = AS_EMPTY) Map<String, String> attributes,
+            @JsonSetter(nulls = AS_EMPTY) List<String> featureNames,
+            Booster gradientBooster,
+            Parameters learnerModelParam,
+            Objective objective) {}
+
+    record Parameters(
+            String baseScore,
+            String numClass,
+            String numFeature,
+            @JsonSetter(nulls = SET) @Nullable String numTarget) {}
+
+    record Objective(String name) {}
+
+    /** A booster named {@code dart} wraps a {@code gbtree}. Later versions put {@code weight_drop} in the model. */
+    record Booster(
+            String name,
+            @JsonSetter(nulls = SET) @Nullable BoosterModel model,
+            @JsonSetter(nulls = SET) @Nullable Booster gbtree,
+            @JsonSetter(nulls = AS_EMPTY) float[] weightDrop) {}
+
+    record BoosterModel(
+            @JsonSetter(nulls = SET) @Nullable List<Tree> trees,
+            @JsonSetter(nulls = AS_EMPTY) int[] iterationIndptr,
+            @JsonSetter(nulls = AS_EMPTY) float[] weightDrop,
+            @JsonSetter(nulls = AS_EMPTY) float[] weights,
+            @JsonSetter(nulls = SET) @Nullable Categories cats) {}
+
+    /** Since XGBoost 3.1: the categories of each column of the training data frame. */
+    record Categories(List<ColumnCategories> enc) {}
+
+    /** With {@code offsets}, the categories are strings and {@code values} holds their bytes. */
+    record ColumnCategories(@JsonSetter(nulls = AS_EMPTY) int[] offsets, List<JsonNode> values) {}
+
+    record Tree(
+            int[] leftChildren,
+            int[] rightChildren,
+            long[] splitIndices,
+            float[] splitConditions,
+            int[] defaultLeft,
+            @JsonSetter(nulls = AS_EMPTY) int[] splitType,
+            @JsonSetter(nulls = AS_EMPTY) int[] categories,
+            @JsonSetter(nulls = AS_EMPTY) int[] categoriesNodes,
+            @JsonSetter(nulls = AS_EMPTY) int[] categoriesSegments,
+            @JsonSetter(nulls = AS_EMPTY) int[] categoriesSizes) {}
+}

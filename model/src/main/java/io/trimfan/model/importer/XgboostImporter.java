@@ -1,0 +1,214 @@
+package io.trimfan.model.importer;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.model.importer.Numbers.checkFinite;
+import static io.trimfan.model.importer.Numbers.checkIndex;
+import static io.trimfan.model.importer.Numbers.checkLength;
+import static io.trimfan.model.importer.Numbers.checkSingleOutput;
+import static io.trimfan.model.importer.Numbers.parseInt;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.primitives.Floats;
+import com.google.common.primitives.ImmutableDoubleArray;
+import com.google.common.primitives.ImmutableIntArray;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.importer.XgboostDocument.Booster;
+import io.trimfan.model.importer.XgboostDocument.BoosterModel;
+import io.trimfan.model.importer.XgboostDocument.ColumnCategories;
+import io.trimfan.model.importer.XgboostDocument.Learner;
+import io.trimfan.model.importer.XgboostDocument.Parameters;
+import io.trimfan.model.importer.XgboostDocument.Tree;
+import io.trimfan.model.tree.InputEncoding;
+import io.trimfan.model.tree.Precision;
+import io.trimfan.model.tree.TreeNode;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Imports the JSON model of XGBoost 2 and 3: the boosters gbtree (including random forests), dart and gblinear. */
+final class XgboostImporter {
+    private static final int NO_CHILD = -1;
+    // XGBoost holds categories in float32, and no larger value matches one.
+    private static final int CATEGORY_LIMIT = 1 << 24;
+
+    private final EnsembleBuilder builder = new EnsembleBuilder();
+    private final Map<Integer, Integer> inputIndexByColumn = new HashMap<>();
+    private final Learner learner;
+    private final BoosterModel model;
+    private final int columnCount;
+
+    private XgboostImporter(Learner learner) {
+        this.learner = learner;
+        Booster booster = learner.gradientBooster();
+        BoosterModel boosterModel =
+                requireNonNullElse(booster.gbtree(), booster).model();
+        if (boosterModel == null) {
+            throw invalidArgument("XGBoost gradient_booster lacks the key 'model'");
+        }
+        model = boosterModel;
+        columnCount = parseInt(learner.learnerModelParam().numFeature(), "num_feature");
+        if (!learner.featureNames().isEmpty()) {
+            checkLength(learner.featureNames().size(), columnCount, "feature_names");
+        }
+    }
+
+    static TreeEnsemble importModel(byte[] json, Catalog catalog) {
+        XgboostDocument document = XgboostDocument.parse(json);
+        int[] version = document.version();
+        if (version.length == 0 || version[0] < 2 || version[0] > 3) {
+            throw invalidArgument(
+                    "XGBoost version %.100s is not supported; load the model in XGBoost 2 or 3 and save it again",
+                    Arrays.toString(version));
+        }
+        return new XgboostImporter(document.learner()).buildEnsemble(catalog);
+    }
+
+    private TreeEnsemble buildEnsemble(Catalog catalog) {
+        Parameters parameters = learner.learnerModelParam();
+        checkSingleOutput(parseInt(parameters.numClass(), "num_class"), "num_class");
+        checkSingleOutput(parseInt(requireNonNullElse(parameters.numTarget(), "1"), "num_target"), "num_target");
+        XgboostObjective objective = XgboostObjective.parse(learner.objective().name());
+        float baseMargin = objective.computeBaseMargin(parseBaseScore(parameters.baseScore()));
+        Booster booster = learner.gradientBooster();
+        switch (booster.name()) {
+            case "gbtree" -> addTrees(model.weightDrop());
+            case "dart" -> addTrees(booster.weightDrop());
+            case "gblinear" -> addLinearTerms();
+            default -> throw invalidArgument("XGBoost booster '%.100s' is not supported", booster.name());
+        }
+        return builder.build(catalog, Precision.FLOAT32, baseMargin, objective.getLink());
+    }
+
+    // Since XGBoost 3.1 the value is in brackets, with one number per output.
+    private static float parseBaseScore(String text) {
+        Float baseScore = Floats.tryParse(CharMatcher.anyOf("[]").trimFrom(text));
+        if (baseScore == null) {
+            throw invalidArgument("base_score is '%.100s', expected one number", text);
+        }
+        return baseScore;
+    }
+
+    // gblinear sums in training column order, but a LinearModel in signature order, which would round differently.
+    // One single-leaf tree per term keeps the order.
+    private void addLinearTerms() {
+        float[] weights = model.weights();
+        checkLength(weights.length, Math.max(columnCount, 0) + 1, "weights");
+        builder.addTree(() -> new TreeNode.Leaf(checkFinite(weights[weights.length - 1], "bias")));
+        for (int column = 0; column < columnCount; column++) {
+            if (weights[column] != 0) {
+                addLinearTerm(column, weights[column]);
+            }
+        }
+    }
+
+    private void addLinearTerm(int column, float weight) {
+        builder.addTree(() -> {
+            builder.visitNode(0, 0);
+            return new TreeNode.LinearLeaf(
+                    0,
+                    ImmutableIntArray.of(getInputIndex(column)),
+                    ImmutableDoubleArray.of(checkFinite(weight, "weight")),
+                    0);
+        });
+    }
+
+    private void addTrees(float[] dartWeights) {
+        List<Tree> trees = model.trees();
+        if (trees == null) {
+            throw invalidArgument("XGBoost model lacks the key 'trees'");
+        }
+        if (dartWeights.length > 0) {
+            checkLength(dartWeights.length, trees.size(), "weight_drop");
+        }
+        int treeCount = countEvaluatedTrees(trees.size());
+        for (int i = 0; i < treeCount; i++) {
+            Tree tree = trees.get(i);
+            float weight = dartWeights.length > 0 ? dartWeights[i] : 1;
+            builder.addTree(() -> readTree(tree, weight));
+        }
+    }
+
+    // After early stopping, the file also holds the rounds past the best one. The scikit-learn wrapper ignores them.
+    private int countEvaluatedTrees(int treeCount) {
+        String bestIteration = learner.attributes().get("best_iteration");
+        if (bestIteration == null) {
+            return treeCount;
+        }
+        int[] treeOffsets = model.iterationIndptr();
+        int iteration = checkIndex(parseInt(bestIteration, "best_iteration"), treeOffsets.length - 1, "best_iteration");
+        return checkIndex(treeOffsets[iteration + 1], treeCount + 1, "iteration_indptr value");
+    }
+
+    private TreeNode readTree(Tree tree, float weight) {
+        int nodeCount = tree.leftChildren().length;
+        checkLength(tree.rightChildren().length, nodeCount, "right_children");
+        checkLength(tree.splitIndices().length, nodeCount, "split_indices");
+        checkLength(tree.splitConditions().length, nodeCount, "split_conditions");
+        checkLength(tree.defaultLeft().length, nodeCount, "default_left");
+        if (tree.splitType().length > 0 || tree.categoriesNodes().length > 0) {
+            checkLength(tree.splitType().length, nodeCount, "split_type");
+        }
+        checkLength(tree.categoriesSegments().length, tree.categoriesNodes().length, "categories_segments");
+        checkLength(tree.categoriesSizes().length, tree.categoriesNodes().length, "categories_sizes");
+        return readNode(tree, weight, 0, 0);
+    }
+
+    private TreeNode readNode(Tree tree, float weight, int node, int depth) {
+        builder.visitNode(checkIndex(node, tree.leftChildren().length, "node index"), depth);
+        float condition = tree.splitConditions()[node];
+        if (tree.leftChildren()[node] == NO_CHILD) {
+            float value = condition * weight;
+            return new TreeNode.Leaf(checkFinite(value, "leaf value"));
+        }
+        int inputIndex = getInputIndex(checkIndex(tree.splitIndices()[node], columnCount, "split_indices value"));
+        boolean missingGoesLeft = tree.defaultLeft()[node] != 0;
+        TreeNode first = readNode(tree, weight, tree.leftChildren()[node], depth + 1);
+        TreeNode second = readNode(tree, weight, tree.rightChildren()[node], depth + 1);
+        if (tree.splitType().length > 0 && tree.splitType()[node] != 0) {
+            // XGBoost sends the listed categories right, so the children are swapped.
+            return new TreeNode.CategoricalSplit(
+                    inputIndex, readCategories(tree, node), 0, !missingGoesLeft, second, first);
+        }
+        if (Float.isNaN(condition)) {
+            throw invalidArgument("the threshold of node %d is NaN", node);
+        }
+        // Among float32 values, XGBoost's "value < condition" equals "value <= nextDown(condition)".
+        return new TreeNode.NumericSplit(inputIndex, Math.nextDown(condition), missingGoesLeft, first, second);
+    }
+
+    private ImmutableSet<Integer> readCategories(Tree tree, int node) {
+        int segment = Arrays.binarySearch(tree.categoriesNodes(), node);
+        if (segment < 0) {
+            throw invalidArgument("categorical node %d is missing from categories_nodes", node);
+        }
+        int length = tree.categories().length;
+        int start = checkIndex(tree.categoriesSegments()[segment], length + 1, "categories_segments value");
+        int size = checkIndex(tree.categoriesSizes()[segment], length - start + 1, "categories_sizes value");
+        return builder.collectCategories(Arrays.stream(tree.categories(), start, start + size)
+                .map(category -> checkIndex(category, CATEGORY_LIMIT, "category")));
+    }
+
+    private int getInputIndex(int column) {
+        return inputIndexByColumn.computeIfAbsent(column, _ -> {
+            String name = learner.featureNames().isEmpty()
+                    ? "f" + column
+                    : learner.featureNames().get(column);
+            return builder.registerInput(name, createEncoding(column, name));
+        });
+    }
+
+    private InputEncoding createEncoding(int column, String name) {
+        if (model.cats() == null || model.cats().enc().isEmpty()) {
+            return InputEncoding.Numeric.IDENTITY;
+        }
+        checkLength(model.cats().enc().size(), columnCount, "cats.enc");
+        ColumnCategories categories = model.cats().enc().get(column);
+        return categories.offsets().length == 0 && CategoryLists.requiresEncoding(categories.values())
+                ? CategoryLists.createEncoding(name, categories.values())
+                : InputEncoding.Numeric.IDENTITY;
+    }
+}
