@@ -4,8 +4,13 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import java.time.Instant;
 
-/** Who asks for a change to a deployment, when and why. {@code reason} may be empty. */
-public record ChangeRequest(String user, Instant time, String reason) {
+/**
+ * Who asks for a change to a deployment, when and why. {@code reason} may be empty.
+ *
+ * @param startTime when the user issued the command
+ * @param time when the change is applied, as the history records it
+ */
+public record ChangeRequest(String user, String reason, Instant startTime, Instant time) {
     public static final int MAX_TEXT_LENGTH = 1000;
 
     public ChangeRequest {
@@ -18,6 +23,11 @@ public record ChangeRequest(String user, Instant time, String reason) {
 
     /** Returns a request made now. */
     public static ChangeRequest of(String user, String reason) {
-        return new ChangeRequest(user, Instant.now(), reason);
+        Instant now = Instant.now();
+        return new ChangeRequest(user, reason, now, now);
+    }
+
+    public ChangeRequest withTime(Instant newTime) {
+        return new ChangeRequest(user, reason, startTime, newTime);
     }
 }

@@ -5,7 +5,6 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.HistoryEntry.Action;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +48,11 @@ public record Deployment(
         return previousVersions.isEmpty() ? null : previousVersions.getFirst();
     }
 
-    /** Returns the stable version, the canary version and the rollback targets. */
+    /** Returns the stable version, the canary version and the rollback targets: none after undeployment. */
     public List<String> listVersionsInUse() {
+        if (isLastAction(Action.UNDEPLOY)) {
+            return List.of();
+        }
         Stream<String> liveVersions =
                 canary == null ? Stream.of(stableVersion) : Stream.of(stableVersion, canary.version());
         return Stream.concat(liveVersions, previousVersions.stream()).distinct().toList();
@@ -94,18 +96,31 @@ public record Deployment(
                 Code.FAILED_PRECONDITION, "model '%s' has no canary to promote%s", model, describeLastChange());
     }
 
-    /** Ends the canary, if any, and makes {@code targetVersion} stable. Null means the stable version of a canary. */
-    public Deployment rollBack(@Nullable String targetVersion, ChangeRequest request) {
-        if (targetVersion == null && canary == null) {
-            throw new TrimfanException(
-                    Code.FAILED_PRECONDITION,
-                    "model '%s' has no canary%s, so --to is required; version '%s' is stable, and the earlier versions are %s",
-                    model,
-                    describeLastChange(),
-                    stableVersion,
-                    previousVersions);
+    /**
+     * Returns {@code targetVersion}, which may be null only during a canary and then defaults to the stable version. A
+     * request that was made before the latest rollback was recorded is concurrent with it, and has the same target.
+     */
+    public String selectRollbackTarget(@Nullable String targetVersion, ChangeRequest request) {
+        if (targetVersion != null) {
+            return targetVersion;
         }
-        String version = Objects.requireNonNullElse(targetVersion, stableVersion);
+        if (canary != null
+                || (isLastAction(Action.ROLLBACK)
+                        && request.startTime().isBefore(history.getLast().time()))) {
+            return stableVersion;
+        }
+        throw new TrimfanException(
+                Code.FAILED_PRECONDITION,
+                "model '%s' has no canary%s, so --to is required; version '%s' is stable and was preceded by %s",
+                model,
+                describeLastChange(),
+                stableVersion,
+                previousVersions);
+    }
+
+    /** Ends the canary, if any, and makes the version of {@link #selectRollbackTarget} stable. */
+    public Deployment rollBack(@Nullable String targetVersion, ChangeRequest request) {
+        String version = selectRollbackTarget(targetVersion, request);
         if (canary == null && version.equals(stableVersion)) {
             return this;
         }

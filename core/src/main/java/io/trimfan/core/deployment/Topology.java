@@ -36,6 +36,16 @@ public record Topology(Revision revision, List<String> partitions, Map<String, S
                 .toList();
     }
 
+    public void checkPartitionExists(String partition) {
+        if (!partitions.contains(partition)) {
+            throw new TrimfanException(
+                    Code.NOT_FOUND,
+                    "partition '%s' does not exist; the partitions are %s, and 'partition add' creates one",
+                    partition,
+                    partitions);
+        }
+    }
+
     public Topology addPartitions(Collection<String> added) {
         added.forEach(partition -> Names.checkName("partition", partition));
         List<String> merged =
@@ -72,13 +82,7 @@ public record Topology(Revision revision, List<String> partitions, Map<String, S
     public Topology assignModel(@Nullable String model, Collection<String> targets) {
         Map<String, String> assignments = new HashMap<>(modelByPartition);
         for (String partition : targets) {
-            if (!partitions.contains(partition)) {
-                throw new TrimfanException(
-                        Code.NOT_FOUND,
-                        "partition '%s' does not exist; the partitions are %s, and 'partition add' creates one",
-                        partition,
-                        partitions);
-            }
+            checkPartitionExists(partition);
             if (model == null) {
                 assignments.remove(partition);
             } else {

@@ -1,0 +1,152 @@
+package io.trimfan.registry;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.ClusterState;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.registry.storage.RecordReader;
+import io.trimfan.registry.storage.RegistryPaths;
+import io.trimfan.registry.storage.RegistrySession;
+import io.trimfan.registry.storage.Znodes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one node's view of the registry current, reading again only the znodes whose watches fired.
+ *
+ * <p>The watches are one-time: unlike persistent ones, they report changes made during a disconnection, so a
+ * reconnection within the session reads nothing.
+ */
+final class ClusterWatcher implements Watcher, AutoCloseable {
+    private record Endpoints(List<LeafEndpoint> leaves) {}
+
+    private final RegistrySession session;
+    private final @Nullable String partition;
+    private final Consumer<ClusterState> listener;
+    private final RetryingTask task = new RetryingTask("registry-watch", this::refreshState);
+    private final Set<String> changedPaths = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable ClusterState deliveredState;
+    private volatile boolean isSynchronized;
+
+    // Only the task's thread accesses these.
+    private final Map<String, Object> valueByPath = new HashMap<>();
+    private long sessionId = -1;
+
+    /** A null {@code partition} selects a root's view; otherwise the view is that of the partition's leaves. */
+    ClusterWatcher(RegistrySession session, @Nullable String partition, Consumer<ClusterState> listener) {
+        this.session = session;
+        this.partition = partition;
+        this.listener = listener;
+        session.addConnectionListener(isConnected -> {
+            if (isConnected) {
+                task.requestRun();
+            } else {
+                isSynchronized = false;
+            }
+        });
+        task.requestRun();
+    }
+
+    /** Whether the listener has received this cluster's state since the last disconnection. */
+    boolean isSynchronized() {
+        return isSynchronized;
+    }
+
+    @Override
+    public void process(WatchedEvent event) {
+        String path = event.getPath();
+        ClusterState state = deliveredState;
+        if (RegistryPaths.ENDPOINTS.equals(path) && state != null) {
+            // At 1 ms per leaf, a root reads at most 1,000 endpoints a second however many leaves are starting.
+            CompletableFuture.delayedExecutor(state.leaves().size(), MILLISECONDS, Runnable::run)
+                    .execute(() -> invalidatePath(path));
+        } else if (path != null) {
+            invalidatePath(path);
+        }
+    }
+
+    private void invalidatePath(String path) {
+        changedPaths.add(path);
+        task.requestRun();
+    }
+
+    private void refreshState() {
+        ClusterState state = session.runOperation(this::readState);
+        isSynchronized = true;
+        if (!state.equals(deliveredState)) {
+            listener.accept(state);
+            deliveredState = state;
+        }
+    }
+
+    private ClusterState readState(Znodes znodes) {
+        if (sessionId != znodes.getSessionId()) {
+            znodes.syncWithLeader();
+            sessionId = znodes.getSessionId();
+            valueByPath.clear();
+        }
+        RecordReader reader = new RecordReader(znodes.withWatcher(this));
+        String clusterId = getValue(
+                RegistryPaths.CLUSTER, String.class, () -> reader.getCluster().clusterId());
+        checkClusterId(clusterId);
+        Topology topology = getValue(RegistryPaths.TOPOLOGY, Topology.class, reader::getTopology);
+        Map<String, Deployment> deployments = new HashMap<>();
+        topology.modelByPartition().forEach((assignedPartition, model) -> {
+            if (partition == null || partition.equals(assignedPartition)) {
+                String path = RegistryPaths.toDeploymentPath(model);
+                deployments.put(
+                        model,
+                        getValue(
+                                path,
+                                Deployment.class,
+                                () -> reader.getDeployment(model).withoutHistory()));
+            }
+        });
+        if (partition != null) {
+            return new ClusterState(clusterId, Catalog.EMPTY, topology, deployments, List.of());
+        }
+        Catalog catalog = getValue(RegistryPaths.CATALOG, Catalog.class, reader::getCatalog);
+        Endpoints endpoints =
+                getValue(RegistryPaths.ENDPOINTS, Endpoints.class, () -> new Endpoints(reader.listEndpoints()));
+        return new ClusterState(clusterId, catalog, topology, deployments, endpoints.leaves());
+    }
+
+    /** A registry that has lost every disk starts a new, empty cluster, which must not undeploy the running one. */
+    private void checkClusterId(String clusterId) {
+        ClusterState state = deliveredState;
+        if (state != null && !state.clusterId().equals(clusterId)) {
+            isSynchronized = false;
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "the registry holds cluster %s, but this node belongs to %s; restore a backup or restart the node",
+                    clusterId,
+                    state.clusterId());
+        }
+    }
+
+    private <T> T getValue(String path, Class<T> type, Supplier<T> loader) {
+        if (changedPaths.remove(path)) {
+            valueByPath.remove(path);
+        }
+        return type.cast(valueByPath.computeIfAbsent(path, _ -> loader.get()));
+    }
+
+    @Override
+    public void close() {
+        task.close();
+    }
+}

@@ -1,0 +1,83 @@
+package io.trimfan.registry;
+
+import io.trimfan.core.deployment.ClusterState;
+import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.core.deployment.ModelArtifact;
+import io.trimfan.core.deployment.Names;
+import io.trimfan.core.deployment.RootRecord;
+import io.trimfan.node.Credentials;
+import io.trimfan.registry.storage.RecordReader;
+import io.trimfan.registry.storage.RegistryPaths;
+import io.trimfan.registry.storage.RegistrySession;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/**
+ * One process's access to the registry. Thread-safe. Watches and the registration outlast outages and session expiry;
+ * blocking calls fail with {@code UNAVAILABLE} after a few seconds. The classes of {@code admin} make changes.
+ */
+public final class RegistryClient implements AutoCloseable {
+    private final RegistrySession session;
+    private final NodeRegistration registration;
+    private final List<ClusterWatcher> watchers = new CopyOnWriteArrayList<>();
+
+    private RegistryClient(RegistrySession session) {
+        this.session = session;
+        registration = new NodeRegistration(session);
+    }
+
+    /** Returns at once, and connects to {@code HOST:PORT,...[/CHROOT]} in the background. */
+    public static RegistryClient connect(String connectString, Credentials credentials) {
+        return new RegistryClient(new RegistrySession(connectString, credentials));
+    }
+
+    /**
+     * Calls {@code listener} on one dedicated thread with the current state, and then after changes, which may be
+     * coalesced. The cluster ID is the same in every call.
+     */
+    public void watchCluster(Consumer<ClusterState> listener) {
+        watchers.add(new ClusterWatcher(session, null, listener));
+    }
+
+    /** Like {@link #watchCluster}, with only the topology and the deployment that {@code partition} serves. */
+    public void watchPartition(String partition, Consumer<ClusterState> listener) {
+        watchers.add(new ClusterWatcher(session, Names.checkName("partition", partition), listener));
+    }
+
+    /** Whether the registry is reachable and every watch has caught up with it. */
+    public boolean isConnected() {
+        return session.isConnected() && watchers.stream().allMatch(ClusterWatcher::isSynchronized);
+    }
+
+    /** Blocks until the artifact is downloaded and its SHA-256 is verified. */
+    public ModelArtifact fetchArtifact(String model, String version) {
+        return session.runOperation(znodes -> {
+            // A root may have passed on a deployment that this client's member has yet to apply.
+            znodes.syncWithLeader();
+            return new RecordReader(znodes).getArtifact(model, version);
+        });
+    }
+
+    /** Registers this process as a leaf, or updates its record. Never blocks. */
+    public void registerLeaf(LeafRecord leaf) {
+        registration.updateRecord(RegistryPaths.toLeafPath(leaf.leafId()), leaf, leaf.toEndpoint());
+    }
+
+    /** Registers this process as a root. Never blocks. */
+    public void registerRoot(RootRecord root) {
+        registration.updateRecord(RegistryPaths.toRootPath(root.rootId()), root, null);
+    }
+
+    public RegistrySession getSession() {
+        return session;
+    }
+
+    /** Ends the watches and removes the registration. */
+    @Override
+    public void close() {
+        watchers.forEach(ClusterWatcher::close);
+        registration.close();
+        session.close();
+    }
+}

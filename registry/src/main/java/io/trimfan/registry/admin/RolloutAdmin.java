@@ -1,0 +1,183 @@
+package io.trimfan.registry.admin;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.deployment.Canary;
+import io.trimfan.core.deployment.ChangeRequest;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.storage.RecordReader;
+import io.trimfan.registry.storage.RegistrySession;
+import io.trimfan.registry.storage.Transaction;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Deployments, canaries and rollbacks. A change is durable on return; leaves follow it asynchronously. */
+public final class RolloutAdmin {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final RegistrySession session;
+    private final boolean isDryRun;
+
+    public RolloutAdmin(RegistryClient client) {
+        this(client, false);
+    }
+
+    /** With {@code isDryRun}, each change makes its checks and returns its result but saves nothing. */
+    public RolloutAdmin(RegistryClient client, boolean isDryRun) {
+        session = client.getSession();
+        this.isDryRun = isDryRun;
+    }
+
+    public Deployment getDeployment(String model) {
+        return session.runTransaction(transaction -> transaction.getDeployment(model));
+    }
+
+    public List<Deployment> listDeployments() {
+        return session.runTransaction(Transaction::listDeployments);
+    }
+
+    /** Adds {@code partitions} to those of the model, and makes {@code version} stable on all of them. */
+    public Deployment deployModel(String model, String version, Collection<String> partitions, ChangeRequest request) {
+        return runChange(transaction -> {
+            CatalogAdmin.checkFeaturesAvailable(transaction, transaction.getSignature(model, version));
+            Topology topology = assignPartitions(transaction, model, partitions, request);
+            checkDeployed(topology, model);
+            Deployment current = transaction.findDeployment(model);
+            Deployment deployment = current == null
+                    ? Deployment.of(model, version, transaction.getCluster().epoch(), request)
+                    : current.deployVersion(version, request);
+            transaction.putDeployment(deployment);
+            return deployment;
+        });
+    }
+
+    /** Removes the model from {@code partitions}, or from all if that is empty. Returns those that it was on. */
+    public List<String> undeployModel(String model, Collection<String> partitions, ChangeRequest request) {
+        return runChange(transaction -> {
+            Topology topology = transaction.getTopology();
+            partitions.forEach(topology::checkPartitionExists);
+            List<String> targets = topology
+                    .findPartitions(transaction.getDeployment(model).model())
+                    .stream()
+                    .filter(partition -> partitions.isEmpty() || partitions.contains(partition))
+                    .toList();
+            assignPartitions(transaction, null, targets, request);
+            return targets;
+        });
+    }
+
+    /** Starts a canary or changes its share. Prefers online leaves, and then those that already run the canary. */
+    public Deployment startCanary(String model, String version, double percent, ChangeRequest request) {
+        return updateDeployment(model, (transaction, deployment) -> {
+            CatalogAdmin.checkFeaturesAvailable(transaction, transaction.getSignature(model, version));
+            List<LeafEndpoint> leaves = readConvergence(transaction, model).leaves().stream()
+                    .sorted(Comparator.comparing((RegisteredLeaf leaf) -> !leaf.isOnline())
+                            .thenComparing(leaf ->
+                                    !deployment.selectVersion(leaf.getLeafId()).equals(version)))
+                    .map(RegisteredLeaf::endpoint)
+                    .toList();
+            if (leaves.isEmpty()) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION, "model '%s' has no registered leaf to run a canary on", model);
+            }
+            return deployment.startCanary(Canary.selectLeaves(version, percent, leaves), request);
+        });
+    }
+
+    public Deployment promoteCanary(String model, ChangeRequest request) {
+        return updateDeployment(model, (_, deployment) -> deployment.promoteCanary(request));
+    }
+
+    /** Ends the canary, and returns to {@code targetVersion} if that is not null. */
+    public Deployment rollBack(String model, @Nullable String targetVersion, ChangeRequest request) {
+        // Resolved once, so that a retry after a concurrent rollback succeeds without a second change.
+        String version = getDeployment(model).selectRollbackTarget(targetVersion, request);
+        return updateDeployment(model, (transaction, deployment) -> {
+            if (!deployment.listVersionsInUse().contains(version)) {
+                CatalogAdmin.checkFeaturesAvailable(transaction, transaction.getSignature(model, version));
+            }
+            return deployment.rollBack(version, request.withTime(Instant.now()));
+        });
+    }
+
+    public Convergence getConvergence(String model) {
+        return session.runTransaction(transaction -> readConvergence(transaction, model));
+    }
+
+    /** Waits until only offline leaves have not converged, or until {@code timeout}, and returns the last state. */
+    public Convergence waitForConvergence(String model, Duration timeout) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (true) {
+            Convergence convergence = getConvergence(model);
+            boolean isPending = !convergence.getPendingLeaves().isEmpty()
+                    || !convergence.getPartitionsWithoutLeaves().isEmpty();
+            if (!isPending || stopwatch.elapsed().compareTo(timeout) >= 0) {
+                return convergence;
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    private Deployment updateDeployment(String model, BiFunction<Transaction, Deployment, Deployment> transition) {
+        return runChange(transaction -> {
+            checkDeployed(transaction.getTopology(), model);
+            Deployment deployment = transition.apply(transaction, transaction.getDeployment(model));
+            transaction.putDeployment(deployment);
+            return deployment;
+        });
+    }
+
+    private <T> T runChange(Function<Transaction, T> change) {
+        return session.runTransaction(transaction -> {
+            T result = change.apply(transaction);
+            if (isDryRun) {
+                transaction.discardWrites();
+            }
+            return result;
+        });
+    }
+
+    /** Also marks as undeployed every model that loses its last partition. */
+    private static Topology assignPartitions(
+            Transaction transaction, @Nullable String model, Collection<String> partitions, ChangeRequest request) {
+        Topology previous = transaction.getTopology();
+        Topology topology = previous.assignModel(model, partitions);
+        transaction.putTopology(topology);
+        for (String previousModel : Set.copyOf(previous.modelByPartition().values())) {
+            if (topology.findPartitions(previousModel).isEmpty()) {
+                transaction.putDeployment(
+                        transaction.getDeployment(previousModel).markUndeployed(request));
+            }
+        }
+        return topology;
+    }
+
+    private static void checkDeployed(Topology topology, String model) {
+        if (topology.findPartitions(model).isEmpty()) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "model '%s' is not deployed on any partition; see 'model deploy --partitions'",
+                    model);
+        }
+    }
+
+    private static Convergence readConvergence(RecordReader reader, String model) {
+        List<String> partitions = reader.getTopology().findPartitions(model);
+        return new Convergence(
+                reader.getDeployment(model),
+                partitions,
+                RegisteredLeaf.readLeaves(reader, leaf -> partitions.contains(leaf.partition())));
+    }
+}

@@ -1,0 +1,131 @@
+package io.trimfan.registry.storage;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.trimfan.core.Json;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.core.deployment.ModelArtifact;
+import io.trimfan.core.deployment.RootRecord;
+import io.trimfan.core.deployment.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Typed reads of the registry's records. {@code find} returns null where {@code get} throws. */
+public sealed class RecordReader permits Transaction {
+    final Znodes znodes;
+
+    public RecordReader(Znodes znodes) {
+        this.znodes = znodes;
+    }
+
+    public ClusterRecord getCluster() {
+        ClusterRecord cluster = znodes.findRecord(RegistryPaths.CLUSTER, ClusterRecord.class);
+        if (cluster == null) {
+            throw new TrimfanException(Code.NOT_FOUND, "the registry holds no cluster yet; 'partition add' creates it");
+        }
+        return cluster;
+    }
+
+    public @Nullable CatalogRecord findCatalogRecord() {
+        return znodes.findRecord(RegistryPaths.CATALOG, CatalogRecord.class);
+    }
+
+    public Catalog getCatalog() {
+        CatalogRecord record = findCatalogRecord();
+        return record == null ? Catalog.EMPTY : Catalog.parse(BlobStore.readBlob(znodes, record.content()));
+    }
+
+    public List<String> listRetiredFeatures() {
+        CatalogRecord record = findCatalogRecord();
+        return record == null ? List.of() : record.retiredFeatures();
+    }
+
+    public Topology getTopology() {
+        return requireNonNullElse(znodes.findRecord(RegistryPaths.TOPOLOGY, Topology.class), Topology.EMPTY);
+    }
+
+    public @Nullable Deployment findDeployment(String model) {
+        return znodes.findRecord(RegistryPaths.toDeploymentPath(model), Deployment.class);
+    }
+
+    public Deployment getDeployment(String model) {
+        Deployment deployment = findDeployment(model);
+        if (deployment == null) {
+            throw new TrimfanException(Code.NOT_FOUND, "model '%s' has never been deployed; see 'model deploy'", model);
+        }
+        return deployment;
+    }
+
+    public List<Deployment> listDeployments() {
+        return znodes.listChildren(RegistryPaths.DEPLOYMENTS).stream()
+                .map(this::getDeployment)
+                .toList();
+    }
+
+    public List<String> listModels() {
+        return znodes.listChildren(RegistryPaths.MODELS);
+    }
+
+    public @Nullable ModelManifest findManifest(String model, String version) {
+        return znodes.findRecord(RegistryPaths.toManifestPath(model, version), ModelManifest.class);
+    }
+
+    public ModelManifest getManifest(String model, String version) {
+        ModelManifest manifest = findManifest(model, version);
+        if (manifest == null) {
+            throw new TrimfanException(
+                    Code.NOT_FOUND, "version '%s' of model '%s' is not published; see 'model list'", version, model);
+        }
+        return manifest;
+    }
+
+    public List<ModelManifest> listManifests(String model) {
+        return readChildren(RegistryPaths.toModelPath(model), ModelManifest.class);
+    }
+
+    public Signature getSignature(String model, String version) {
+        return readSignature(getManifest(model, version).requireBlobs());
+    }
+
+    public ModelArtifact getArtifact(String model, String version) {
+        ModelManifest.Blobs blobs = getManifest(model, version).requireBlobs();
+        return new ModelArtifact(model, version, BlobStore.readBlob(znodes, blobs.content()), readSignature(blobs));
+    }
+
+    public List<LeafEndpoint> listEndpoints() {
+        return znodes.listChildren(RegistryPaths.ENDPOINTS).stream()
+                .map(RegistryPaths::parseEndpoint)
+                .toList();
+    }
+
+    /** Returns the records of those {@code leaves} that have a session. */
+    public List<LeafRecord> findLeafRecords(List<LeafEndpoint> leaves) {
+        return znodes.findRecords(
+                leaves.stream()
+                        .map(leaf -> RegistryPaths.toLeafPath(leaf.leafId()))
+                        .toList(),
+                LeafRecord.class);
+    }
+
+    public List<RootRecord> listRoots() {
+        return readChildren(RegistryPaths.ROOTS, RootRecord.class);
+    }
+
+    private Signature readSignature(ModelManifest.Blobs blobs) {
+        return Json.parse(BlobStore.readBlob(znodes, blobs.signature()), Signature.class, "stored signature");
+    }
+
+    private <T> List<T> readChildren(String path, Class<T> type) {
+        return znodes.findRecords(
+                znodes.listChildren(path).stream()
+                        .map(child -> path + "/" + child)
+                        .toList(),
+                type);
+    }
+}

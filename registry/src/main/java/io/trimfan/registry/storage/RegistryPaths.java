@@ -1,0 +1,65 @@
+package io.trimfan.registry.storage;
+
+import static io.trimfan.core.deployment.Names.checkName;
+
+import com.google.common.base.Splitter;
+import io.trimfan.core.deployment.LeafEndpoint;
+import java.util.List;
+
+/** The layout of the znode tree. Methods validate every name that becomes part of a path. */
+public final class RegistryPaths {
+    /** Every {@link Transaction} increments the version of this znode. */
+    public static final String BASE = "/trimfan";
+
+    public static final String CLUSTER = BASE + "/cluster";
+    public static final String CATALOG = BASE + "/catalog";
+    public static final String TOPOLOGY = BASE + "/topology";
+    public static final String DEPLOYMENTS = BASE + "/deployments";
+    public static final String MODELS = BASE + "/models";
+    public static final String BLOBS = BASE + "/blobs";
+
+    /** Persistent. The name of each child is a whole {@link LeafEndpoint}, so one read lists every leaf. */
+    public static final String ENDPOINTS = BASE + "/endpoints";
+
+    /** Ephemeral, and watched by no node, so a leaf's status update causes no other traffic. */
+    public static final String LEAVES = BASE + "/leaves";
+
+    /** Ephemeral. */
+    public static final String ROOTS = BASE + "/roots";
+
+    private RegistryPaths() {}
+
+    public static String toDeploymentPath(String model) {
+        return DEPLOYMENTS + "/" + checkName("model name", model);
+    }
+
+    public static String toModelPath(String model) {
+        return MODELS + "/" + checkName("model name", model);
+    }
+
+    public static String toManifestPath(String model, String version) {
+        return toModelPath(model) + "/" + checkName("version", version);
+    }
+
+    public static String toLeafPath(String leafId) {
+        return LEAVES + "/" + checkName("leaf ID", leafId);
+    }
+
+    public static String toRootPath(String rootId) {
+        return ROOTS + "/" + checkName("root ID", rootId);
+    }
+
+    public static String toEndpointPath(LeafEndpoint leaf) {
+        return "%s/%s@%s@%s"
+                .formatted(
+                        ENDPOINTS,
+                        checkName("leaf ID", leaf.leafId()),
+                        checkName("partition", leaf.partition()),
+                        leaf.address());
+    }
+
+    static LeafEndpoint parseEndpoint(String znodeName) {
+        List<String> fields = Splitter.on('@').limit(3).splitToList(znodeName);
+        return new LeafEndpoint(fields.get(0), fields.get(1), fields.get(2));
+    }
+}
