@@ -1,0 +1,19 @@
+package io.trimfan.transport;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
+/** One end of an ordered connection between a root and a leaf. Only the link's own thread may use it. */
+public interface Link {
+    /** Encodes and queues {@code message}, and returns its length on the wire. A failed write closes the link. */
+    @CanIgnoreReturnValue
+    int send(Message message);
+
+    /** Whether the send queue is below its limit. */
+    boolean isWritable();
+
+    /** Returns the scheduler of the link's thread. */
+    Scheduler getScheduler();
+
+    /** Stops the delivery of messages. {@link LinkListener#onClose} follows later, never from within this call. */
+    void close();
+}

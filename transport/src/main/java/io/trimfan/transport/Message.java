@@ -1,0 +1,103 @@
+package io.trimfan.transport;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.Topology;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that a root and a leaf say to each other. A leaf answers score requests in the order received. */
+public sealed interface Message {
+    /** The oldest protocol version that this release speaks. */
+    int MIN_PROTOCOL_VERSION = 1;
+
+    int MAX_PROTOCOL_VERSION = 1;
+
+    /** The root's first message. It names the leaf that the root expects, so a reused port cannot answer for it. */
+    record Hello(int minProtocolVersion, int maxProtocolVersion, LeafIdentity leaf, String token) implements Message {
+        @Override
+        public String toString() {
+            return "Hello[leaf=%s]".formatted(leaf);
+        }
+    }
+
+    /** Accepts a {@link Hello}, with the highest protocol version that both sides speak. */
+    record Welcome(int protocolVersion, LeafIdentity leaf) implements Message {}
+
+    /** Refuses a {@link Hello}. The leaf then closes the connection. */
+    record Refusal(String reason) implements Message {}
+
+    /** What should run on a leaf. Either side sends it, so that a change reaches a node that has lost the registry. */
+    record DesiredState(Topology topology, @Nullable Deployment deployment) implements Message {
+        public static DesiredState of(Topology topology, Map<String, Deployment> deployments, String partition) {
+            String model = topology.findModel(partition);
+            return new DesiredState(topology, model == null ? null : deployments.get(model));
+        }
+
+        /** Whether either record here is newer than its counterpart in {@code other}. */
+        public boolean hasUpdateFor(DesiredState other) {
+            if (topology.revision().isAfter(other.topology.revision())) {
+                return true;
+            }
+            return deployment != null
+                    && (other.deployment == null
+                            || !deployment.model().equals(other.deployment.model())
+                            || deployment.revision().isAfter(other.deployment.revision()));
+        }
+    }
+
+    /** What the leaf runs from now on. */
+    record Announcement(String model, String version, Signature signature) implements Message {}
+
+    /** The leaf accepts no new requests, because it is draining or has no model. */
+    record Withdrawal() implements Message {}
+
+    /** Defines the signature of the untrimmed payloads that follow on this connection. */
+    record UnionDefinition(Signature signature) implements Message {}
+
+    /**
+     * Asks for one score per row of {@code payload}.
+     *
+     * @param signatureId the signature that the payload is laid out by
+     * @param sentNanos the root's monotonic clock, from which the leaf estimates the time spent in queues
+     * @param requiredBytes the size of the features that the model reads, or 0 in a resend, hedge or failover
+     */
+    record ScoreRequest(
+            long requestId,
+            SignatureId signatureId,
+            long sentNanos,
+            int timeoutMicros,
+            int rowCount,
+            int requiredBytes,
+            Payload payload)
+            implements Message {
+        public static final int MAX_ROW_COUNT = 1 << 20;
+
+        public ScoreRequest {
+            if (rowCount < 0 || rowCount > MAX_ROW_COUNT) {
+                throw new ProtocolException("rowCount=%d, expected 0 to %d", rowCount, MAX_ROW_COUNT);
+            }
+        }
+    }
+
+    /** The scores of a request, with the version that computed them and that version's signature. */
+    @SuppressWarnings("ArrayRecordComponent") // Boxed scores would cost an allocation per candidate.
+    record ScoreReply(long requestId, String model, String version, SignatureId signatureId, float[] scores)
+            implements Message {}
+
+    /** Rejects a request whose payload the leaf's model cannot read, and names the signature that it can. */
+    record SignatureMismatch(long requestId, Signature requiredSignature) implements Message {}
+
+    /** Rejects a request for a reason that no resend to this leaf can correct. */
+    record Rejection(long requestId, RejectionReason reason) implements Message {}
+
+    /** The names are part of the wire format. */
+    enum RejectionReason {
+        NOT_SERVING,
+        EXPIRED
+    }
+
+    /** A heartbeat from the root, which the leaf sends back unchanged. */
+    record Ping(long sentNanos) implements Message {}
+}

@@ -1,0 +1,50 @@
+package io.trimfan.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * The body of a frame, with its checksum. Frames to several leaves share one payload, and so one checksum pass.
+ *
+ * <p>Its creator releases {@code buffer}. {@link Link#send} retains it for as long as the socket needs it.
+ */
+public record Payload(ByteBuf buffer, int checksum) {
+    public static final Payload EMPTY = of(Unpooled.EMPTY_BUFFER);
+
+    public static Payload of(ByteBuf buffer) {
+        return new Payload(buffer, computeChecksum(buffer, buffer.readerIndex(), buffer.readableBytes()));
+    }
+
+    /** Returns a pooled off-heap payload of {@code size} bytes, which {@code writer} fills. */
+    public static Payload create(int size, Consumer<MemorySegment> writer) {
+        ByteBuf buffer = Frame.ALLOCATOR.directBuffer(size, size).writerIndex(size);
+        try {
+            writer.accept(MemorySegment.ofBuffer(buffer.nioBuffer()));
+            return of(buffer.retain());
+        } finally {
+            buffer.release();
+        }
+    }
+
+    public int getSize() {
+        return buffer.readableBytes();
+    }
+
+    /** Returns a view that is valid until the buffer is released. */
+    public MemorySegment asSegment() {
+        return MemorySegment.ofBuffer(buffer.nioBuffer());
+    }
+
+    public void release() {
+        buffer.release();
+    }
+
+    static int computeChecksum(ByteBuf buffer, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.nioBuffer(offset, length));
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,60 @@
+package io.trimfan.transport.netty;
+
+import com.google.common.net.HostAndPort;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.SslContext;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.node.TlsFiles;
+import io.trimfan.transport.Frame;
+import io.trimfan.transport.LinkListener;
+import java.net.InetSocketAddress;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A leaf's listening socket. It closes with its event loops. */
+public final class LinkServer {
+    private static final int READ_SIZE = 1 << 20;
+
+    private LinkServer() {}
+
+    /** Starts listening, with a new listener for each connection, and returns the bound port. */
+    public static int listen(
+            EventLoops eventLoops,
+            HostAndPort address,
+            @Nullable TlsFiles tls,
+            Supplier<LinkListener> listenerFactory) {
+        SslContext sslContext = tls == null ? null : tls.createServerContext();
+        ChannelFactory<ServerChannel> channelFactory = EventLoops::createServerChannel;
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops.getGroup())
+                .channelFactory(channelFactory)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (sslContext != null) {
+                            channel.pipeline().addLast(sslContext.newHandler(Frame.ALLOCATOR));
+                        }
+                        NettyLink.install(channel, listenerFactory.get(), READ_SIZE);
+                    }
+                })
+                .bind(address.getHost(), address.getPort())
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new TrimfanException(
+                    Code.UNAVAILABLE,
+                    binding.cause(),
+                    "cannot listen on %s: %s",
+                    address,
+                    binding.cause().getMessage());
+        }
+        return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    }
+}
