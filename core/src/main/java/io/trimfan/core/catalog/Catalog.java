@@ -1,9 +1,10 @@
 package io.trimfan.core.catalog;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
+import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Iterables;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -11,42 +12,49 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Every feature that a cluster knows. Immutable; {@link #merge} only ever adds whole groups. */
 public final class Catalog {
     public static final Catalog EMPTY = of(List.of());
 
-    private record Document(@Nullable List<Feature> features) {}
+    private record Document(
+            @Nullable List<Feature> features,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+            List<ColdStartRow.Document> coldStart) {}
 
     private final Signature unionSignature;
     private final List<FeatureGroup> groups;
+    private final List<ColdStartRow> coldStartRows;
 
-    private Catalog(Signature unionSignature) {
+    private Catalog(Signature unionSignature, List<ColdStartRow> coldStartRows) {
+        this.coldStartRows = coldStartRows;
         this.unionSignature = unionSignature;
-        groups = unionSignature.getFeatures().stream()
-                .collect(groupingBy(feature -> feature.scope() + "/" + feature.group(), LinkedHashMap::new, toList()))
-                .values()
-                .stream()
-                .map(members -> new FeatureGroup(
-                        members.getFirst().scope(), members.getFirst().group(), members))
-                .toList();
+        groups = unionSignature.getGroups();
     }
 
     public static Catalog of(Collection<Feature> features) {
-        return new Catalog(Signature.of(features));
+        return new Catalog(Signature.of(features), List.of());
     }
 
     public static Catalog parse(byte[] json) {
-        List<Feature> features = Json.parse(json, Document.class, "catalog").features();
+        Document document = Json.parse(json, Document.class, "catalog");
+        List<Feature> features = document.features();
         if (features == null || features.contains(null)) {
             throw invalidArgument("catalog requires the key 'features' with an array of feature definitions");
         }
-        return of(features);
+        Catalog catalog = of(features);
+        List<ColdStartRow.Document> rows = requireNonNullElse(document.coldStart(), List.of());
+        return catalog.withColdStartRows(
+                rows.stream().map(row -> ColdStartRow.parse(row, catalog)).toList());
     }
 
     public byte[] toJson() {
-        return Json.toBytes(new Document(getFeatures()));
+        return Json.toBytes(new Document(
+                getFeatures(),
+                coldStartRows.stream().map(ColdStartRow::toDocument).toList()));
     }
 
     /** Returns the signature of an untrimmed payload. */
@@ -77,7 +85,37 @@ public final class Catalog {
                 .orElse(null);
     }
 
-    /** Returns this catalog plus the new groups of {@code additions}. Refuses any change to an existing group. */
+    public List<ColdStartRow> getColdStartRows() {
+        return coldStartRows;
+    }
+
+    public boolean hasColdStartRow(FeatureGroup group) {
+        return coldStartRows.stream().anyMatch(row -> row.group().equals(group));
+    }
+
+    /**
+     * Returns this catalog plus {@code rows}. A group can gain a cold-start row but never change it, so a root with an
+     * older catalog may list a candidate as unscored but never computes a different score.
+     */
+    public Catalog withColdStartRows(List<ColdStartRow> rows) {
+        Map<FeatureGroup, ColdStartRow> merged = new LinkedHashMap<>();
+        for (ColdStartRow row : Iterables.concat(coldStartRows, rows)) {
+            FeatureGroup group = row.group();
+            if (!groups.contains(group)) {
+                throw invalidArgument("cold-start row names the unknown %s group '%s'", group.scope(), group.name());
+            }
+            if (!merged.computeIfAbsent(group, _ -> row).equals(row)) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "%s group '%s' already has a different cold-start row, which cannot change",
+                        group.scope(),
+                        group.name());
+            }
+        }
+        return new Catalog(unionSignature, List.copyOf(merged.values()));
+    }
+
+    /** Returns this catalog plus the new groups and cold-start rows of {@code additions}. Refuses any other change. */
     public Catalog merge(Catalog additions) {
         List<Feature> merged = new ArrayList<>(getFeatures());
         for (Feature feature : additions.getFeatures()) {
@@ -112,6 +150,6 @@ public final class Catalog {
                         group.features().size());
             }
         }
-        return of(merged);
+        return of(merged).withColdStartRows(coldStartRows).withColdStartRows(additions.coldStartRows);
     }
 }

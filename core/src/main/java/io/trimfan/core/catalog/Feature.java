@@ -38,6 +38,7 @@ public record Feature(
     public Feature {
         checkName("feature name", name);
         checkName("group name", group);
+        group = group.intern(); // Projection compares group names once per row; equal references compare fastest.
         if (name.equals("id")) {
             throw invalidArgument("feature name 'id' is reserved for the entity ID of a row");
         }

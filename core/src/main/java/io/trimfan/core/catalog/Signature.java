@@ -2,6 +2,8 @@ package io.trimfan.core.catalog;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -11,6 +13,7 @@ import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,17 @@ public final class Signature {
     @JsonValue
     public List<Feature> getFeatures() {
         return features;
+    }
+
+    /** Returns a new list of this signature's part of each group, in canonical order. */
+    public List<FeatureGroup> getGroups() {
+        return features.stream()
+                .collect(groupingBy(feature -> feature.scope() + "/" + feature.group(), LinkedHashMap::new, toList()))
+                .values()
+                .stream()
+                .map(members -> new FeatureGroup(
+                        members.getFirst().scope(), members.getFirst().group(), members))
+                .toList();
     }
 
     /** Returns the index of the named feature in {@link #getFeatures}, or -1. */

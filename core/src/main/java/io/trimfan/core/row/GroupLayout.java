@@ -34,7 +34,11 @@ public final class GroupLayout {
 
     private static final int[] WIDTHS = {8, 4, 2, 1};
 
-    record FixedSection(int width, int offset, int size) {}
+    record FixedSection(int width, int offset, int size) {
+        boolean contains(int valueOffset) {
+            return valueOffset >= offset && valueOffset < offset + size;
+        }
+    }
 
     record SparseSection(int width, int firstBit, int bitCount) {
         int countValues(byte[] bytes, int groupOffset) {

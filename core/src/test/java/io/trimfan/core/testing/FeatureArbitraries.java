@@ -52,6 +52,15 @@ public final class FeatureArbitraries {
                 Arbitraries.integers().between(0, 200));
     }
 
+    public static Arbitrary<RandomRequest.Mix> generateMixes() {
+        return Combinators.combine(
+                        Arbitraries.of(0.0, 0.1, 0.5, 0.95, 1.0),
+                        Arbitraries.of(0.0, 0.05),
+                        Arbitraries.of(0.0, 0.0, 0.1, 0.9),
+                        Arbitraries.of(0.0, 0.5))
+                .as(RandomRequest.Mix::new);
+    }
+
     /** Returns a signature that has each feature of {@code catalog} with probability {@code fraction}. */
     public static Signature selectSignature(Catalog catalog, double fraction, long seed) {
         SplittableRandom random = new SplittableRandom(seed);

@@ -1,0 +1,88 @@
+package io.trimfan.core.snapshot;
+
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.GroupLayout;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive features of a signature that belong to one group. Not thread-safe. */
+final class FeatureRun {
+    /** Where the features of a run are in one layout. */
+    static final class Binding {
+        final GroupLayout layout;
+        final int[] featureIndexes;
+        final BitSet featureSet = new BitSet();
+
+        /** The first feature that the layout lacks or defines differently. */
+        final @Nullable Feature absentFeature;
+
+        private Binding(GroupLayout layout, List<Feature> features) {
+            this.layout = layout;
+            featureIndexes = features.stream().mapToInt(layout::indexOf).toArray();
+            Feature absent = null;
+            for (int index = featureIndexes.length - 1; index >= 0; index--) {
+                if (featureIndexes[index] < 0) {
+                    absent = features.get(index);
+                } else {
+                    featureSet.set(featureIndexes[index]);
+                }
+            }
+            absentFeature = absent;
+        }
+    }
+
+    private final List<Feature> features;
+    private final Scope scope;
+    private final String groupName;
+    private @Nullable Binding lastBinding;
+
+    FeatureRun(List<Feature> features) {
+        this.features = features;
+        scope = features.getFirst().scope();
+        groupName = features.getFirst().group();
+    }
+
+    List<Feature> getFeatures() {
+        return features;
+    }
+
+    Scope getScope() {
+        return scope;
+    }
+
+    String getGroupName() {
+        return groupName;
+    }
+
+    Binding bindLayout(GroupLayout layout) {
+        if (lastBinding == null || !lastBinding.layout.equals(layout)) {
+            lastBinding = new Binding(layout, features);
+        }
+        return lastBinding;
+    }
+
+    /** Splits this run so that each inline feature is a run by itself. */
+    List<FeatureRun> splitAtInline(InlineFeatures inline) {
+        if (!inline.hasScope(scope)) {
+            return List.of(this);
+        }
+        List<FeatureRun> runs = new ArrayList<>();
+        int start = 0;
+        for (int index = 0; index < features.size(); index++) {
+            if (inline.findColumn(features.get(index)) != null) {
+                if (start < index) {
+                    runs.add(new FeatureRun(features.subList(start, index)));
+                }
+                runs.add(new FeatureRun(List.of(features.get(index))));
+                start = index + 1;
+            }
+        }
+        if (start < features.size()) {
+            runs.add(start == 0 ? this : new FeatureRun(features.subList(start, features.size())));
+        }
+        return runs;
+    }
+}

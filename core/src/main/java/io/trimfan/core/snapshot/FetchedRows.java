@@ -1,0 +1,52 @@
+package io.trimfan.core.snapshot;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.trimfan.core.row.Row;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of fetching entities of one scope. It owns its arguments, which nobody modifies afterwards.
+ *
+ * @param rows a row for each ID; null if the fetch failed or the store has no such entity
+ * @param failedIndexes the indexes of null rows for which the store gave no answer
+ */
+@SuppressWarnings("ArrayRecordComponent") // Lists would box every ID; instances are never compared.
+public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes) {
+    public FetchedRows {
+        checkArgument(ids.length == rows.length, "%s ids require as many rows, got %s", ids.length, rows.length);
+    }
+
+    /** Returns the outcome of a fetch in which the store answered for every ID. */
+    public static FetchedRows of(long[] ids, @Nullable Row[] rows) {
+        return new FetchedRows(ids, rows, new BitSet(0));
+    }
+
+    public static FetchedRows of(long id, @Nullable Row row) {
+        return of(new long[] {id}, new @Nullable Row[] {row});
+    }
+
+    public static FetchedRows ofFailure(long... ids) {
+        BitSet failedIndexes = new BitSet(ids.length);
+        failedIndexes.set(0, ids.length);
+        return new FetchedRows(ids, new Row[ids.length], failedIndexes);
+    }
+
+    public int getCount() {
+        return ids.length;
+    }
+
+    /** Returns the revision of a stored row, or 0 if there is none. */
+    public long getRevision(int index) {
+        Row row = rows[index];
+        return row == null ? 0 : row.getRevision();
+    }
+
+    UnscoredReason getAbsenceReason(int index) {
+        if (rows[index] != null) {
+            return UnscoredReason.GROUP_NOT_WRITTEN;
+        }
+        return failedIndexes.get(index) ? UnscoredReason.FETCH_FAILED : UnscoredReason.ENTITY_NOT_FOUND;
+    }
+}
