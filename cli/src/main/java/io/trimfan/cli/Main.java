@@ -1,5 +1,8 @@
 package io.trimfan.cli;
 
+import io.trimfan.cli.catalog.CatalogCommand;
+import io.trimfan.cli.model.ModelCommand;
+import io.trimfan.cli.registry.RegistryCommand;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -16,10 +19,13 @@ public final class Main {
         // Local clusters
 
         // Features
+        CatalogCommand.class,
 
         // Models and rollouts
+        ModelCommand.class,
 
         // Nodes
+        RegistryCommand.class,
 
         // Benchmarks
 

@@ -12,7 +12,9 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Serves {@code /metrics}, {@code /health/ready} and {@code /health/live} for a node without a client API. It is
@@ -69,6 +71,16 @@ public final class AdminServer implements AutoCloseable {
         exchange.getResponseHeaders().set("Content-Type", contentType);
         exchange.sendResponseHeaders(status, body.length);
         exchange.getResponseBody().write(body);
+    }
+
+    /** Also serves {@code path}, with the text that {@code handler} returns for the request's query string. */
+    public void addEndpoint(String path, UnaryOperator<String> handler) {
+        server.createContext(path, exchange -> {
+            try (exchange) {
+                String query = Objects.toString(exchange.getRequestURI().getQuery(), "");
+                sendResponse(exchange, HTTP_OK, PLAIN_TEXT, handler.apply(query));
+            }
+        });
     }
 
     public int getPort() {

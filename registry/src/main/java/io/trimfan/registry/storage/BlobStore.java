@@ -147,7 +147,7 @@ public final class BlobStore {
         if (usedSize + addedSize > MAX_TOTAL_STORED_SIZE) {
             throw new TrimfanException(
                     Code.RESOURCE_EXHAUSTED,
-                    "the registry stores %d bytes, and %d more would exceed its limit of %d; run 'trimfan gc'",
+                    "the registry stores %d bytes, and %d more would exceed its limit of %d; run 'trimfan admin gc'",
                     usedSize,
                     addedSize,
                     MAX_TOTAL_STORED_SIZE);

@@ -1,0 +1,15 @@
+package io.trimfan.cli.catalog;
+
+import picocli.CommandLine.Command;
+
+/** {@code trimfan catalog}. */
+@Command(
+        name = "catalog",
+        description = "Define features, and see which models read them.",
+        subcommands = {
+            // Offline
+
+            // With a cluster
+
+        })
+public final class CatalogCommand {}

@@ -1,0 +1,5 @@
+/** The catalog commands. */
+@NullMarked
+package io.trimfan.cli.catalog;
+
+import org.jspecify.annotations.NullMarked;

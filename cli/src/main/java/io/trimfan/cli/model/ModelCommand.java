@@ -1,0 +1,15 @@
+package io.trimfan.cli.model;
+
+import picocli.CommandLine.Command;
+
+/** {@code trimfan model}. */
+@Command(
+        name = "model",
+        description = "Inspect, publish and deploy models.",
+        subcommands = {
+            // Offline
+
+            // With a cluster
+
+        })
+public final class ModelCommand {}

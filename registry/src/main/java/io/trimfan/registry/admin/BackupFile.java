@@ -1,0 +1,140 @@
+package io.trimfan.registry.admin;
+
+import com.google.common.hash.Hashing;
+import io.trimfan.core.Json;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.ModelArtifact;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.registry.storage.BlobStore;
+import io.trimfan.registry.storage.ClusterRecord;
+import io.trimfan.registry.storage.ModelManifest;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+
+/** A ZIP archive of the registry's records, its catalog, and each artifact as it was published. */
+final class BackupFile implements Closeable {
+    /** The top directory is the format version. */
+    private static final String PREFIX = "trimfan-backup-v1/";
+
+    private static final String INDEX = PREFIX + "index.json";
+    private static final String CATALOG = PREFIX + "catalog.json";
+    private static final String ARTIFACT = "artifact";
+    private static final String SIGNATURE = "signature.json";
+
+    record Index(
+            ClusterRecord cluster,
+            List<String> retiredFeatures,
+            Topology topology,
+            List<Deployment> deployments,
+            List<ModelManifest> manifests) {}
+
+    private final ZipFile archive;
+
+    private BackupFile(ZipFile archive) {
+        this.archive = archive;
+    }
+
+    /** {@code file} appears only once it is complete and on disk, and is never overwritten. */
+    static void writeFile(Path file, Index index, Catalog catalog, BiFunction<String, String, ModelArtifact> artifacts)
+            throws IOException {
+        if (Files.exists(file)) {
+            throw new TrimfanException(Code.FAILED_PRECONDITION, "%s already exists and was not overwritten", file);
+        }
+        Path temporaryFile = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), ".backup", ".tmp");
+        try (FileOutputStream output = new FileOutputStream(temporaryFile.toFile());
+                ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(output))) {
+            writeEntry(zip, INDEX, Json.toBytes(index));
+            writeEntry(zip, CATALOG, catalog.toJson());
+            for (ModelManifest manifest : index.manifests()) {
+                if (manifest.blobs() != null) {
+                    ModelArtifact artifact = artifacts.apply(manifest.model(), manifest.version());
+                    writeEntry(zip, toEntryName(manifest, ARTIFACT), artifact.content());
+                    writeEntry(zip, toEntryName(manifest, SIGNATURE), Json.toBytes(artifact.signature()));
+                }
+            }
+            zip.finish();
+            zip.flush();
+            output.getFD().sync();
+            Files.move(temporaryFile, file);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    static BackupFile open(Path file) throws IOException {
+        try {
+            return new BackupFile(new ZipFile(file.toFile()));
+        } catch (ZipException e) {
+            throw new TrimfanException(
+                    Code.DATA_LOSS, e, "%s is truncated or is not a backup: %s", file, e.getMessage());
+        }
+    }
+
+    Index readIndex() throws IOException {
+        return Json.parse(readEntry(INDEX), Index.class, INDEX);
+    }
+
+    Catalog readCatalog() throws IOException {
+        return Catalog.parse(readEntry(CATALOG));
+    }
+
+    ModelArtifact readArtifact(ModelManifest manifest) throws IOException {
+        byte[] content = readEntry(toEntryName(manifest, ARTIFACT));
+        checkChecksum(BlobStore.computeSha256(content).equals(manifest.sha256()), toEntryName(manifest, ARTIFACT));
+        Signature signature = Json.parse(readEntry(toEntryName(manifest, SIGNATURE)), Signature.class, SIGNATURE);
+        return new ModelArtifact(manifest.model(), manifest.version(), content, signature);
+    }
+
+    @Override
+    public void close() throws IOException {
+        archive.close();
+    }
+
+    private byte[] readEntry(String name) throws IOException {
+        ZipEntry entry = archive.getEntry(name);
+        if (entry == null) {
+            throw new TrimfanException(
+                    Code.DATA_LOSS,
+                    "%s has no entry %s: it is not a backup, or a later release wrote it",
+                    archive.getName(),
+                    name);
+        }
+        try (InputStream input = archive.getInputStream(entry)) {
+            byte[] content = input.readNBytes(BlobStore.MAX_CONTENT_SIZE);
+            // ZipFile does not verify checksums.
+            checkChecksum(Hashing.crc32().hashBytes(content).padToLong() == entry.getCrc(), name);
+            return content;
+        }
+    }
+
+    private void checkChecksum(boolean isMatch, String name) {
+        if (!isMatch) {
+            throw new TrimfanException(
+                    Code.DATA_LOSS, "%s is corrupt: %s has the wrong checksum", archive.getName(), name);
+        }
+    }
+
+    private static void writeEntry(ZipOutputStream zip, String name, byte[] content) throws IOException {
+        zip.putNextEntry(new ZipEntry(name));
+        zip.write(content);
+    }
+
+    private static String toEntryName(ModelManifest manifest, String fileName) {
+        return PREFIX + String.join("/", "models", manifest.model(), manifest.version(), fileName);
+    }
+}

@@ -1,0 +1,177 @@
+package io.trimfan.registry.server;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.registry.server.VotingGate.Decision;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A ZooKeeper peer whose every election passes the {@link VotingGate} until it has synchronized with a leader. One check
+ * at start-up would not do: the leader can fail between the check and the synchronization.
+ */
+final class GatedQuorumPeer extends QuorumPeer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatedQuorumPeer.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(4);
+
+    /** ZooKeeper's election ignores the vote of a peer with this zxid, but lets it find an established leader. */
+    private static final long NON_VOTING_ZXID = -1;
+
+    private final RegistryOptions options;
+    private final StatusExchange statusExchange;
+    private final QuorumOverride override;
+    private final CompletableFuture<GatedQuorumPeer> started = new CompletableFuture<>();
+    private volatile long electionZxid; // Other threads must not read the database, which synchronization replaces.
+    private volatile boolean isVerified;
+    private volatile boolean mayVote;
+    private volatile boolean requiresNewEpoch;
+    private List<Integer> loggedUnreachableIds = List.of();
+
+    GatedQuorumPeer(RegistryOptions options, StatusExchange statusExchange, QuorumOverride override)
+            throws SaslException {
+        this.options = options;
+        this.statusExchange = statusExchange;
+        this.override = override;
+    }
+
+    /** Completes once the database is loaded and the client port is open. */
+    CompletableFuture<GatedQuorumPeer> getStartFuture() {
+        return started;
+    }
+
+    boolean isServing() {
+        return getPeerState() != ServerState.LOOKING && getZabState() == ZabState.BROADCAST;
+    }
+
+    boolean requiresNewEpoch() {
+        return requiresNewEpoch;
+    }
+
+    MemberStatus getMemberStatus() {
+        try {
+            return new MemberStatus(
+                    options.id(), getCurrentEpoch(), electionZxid, isVerified, isServing(), override.isPresent());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public long getLastLoggedZxid() {
+        return isVerified || mayVote || getPeerState() != ServerState.LOOKING
+                ? super.getLastLoggedZxid()
+                : NON_VOTING_ZXID;
+    }
+
+    @Override
+    public void setZabState(ZabState state) {
+        if (state == ZabState.BROADCAST) {
+            isVerified = true;
+            LOGGER.info("Member {} is {}", options.id(), getServerState());
+        }
+        super.setZabState(state);
+    }
+
+    @Override
+    protected Election makeLEStrategy() {
+        electionZxid = super.getLastLoggedZxid();
+        started.complete(this);
+        Election election = super.makeLEStrategy();
+        return isVerified
+                ? election
+                : new Election() {
+                    @Override
+                    public Vote lookForLeader() throws InterruptedException {
+                        return runGatedElections(election);
+                    }
+
+                    @Override
+                    public void shutdown() {
+                        election.shutdown();
+                    }
+                };
+    }
+
+    private Vote runGatedElections(Election election) throws InterruptedException {
+        while (true) {
+            Decision decision = evaluateGate();
+            if (decision != Decision.WAIT) {
+                mayVote = decision != Decision.FOLLOW;
+                Vote vote = runElection(election);
+                if (vote != null) {
+                    recordDecision(decision);
+                    return vote;
+                }
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private Decision evaluateGate() {
+        MemberStatus self = getMemberStatus();
+        List<MemberStatus> reachable = new ArrayList<>();
+        List<Integer> unreachableIds = new ArrayList<>();
+        for (int memberId = 1; memberId <= options.members().size(); memberId++) {
+            MemberStatus status = memberId == self.id() ? self : statusExchange.fetchStatus(memberId);
+            if (status == null) {
+                unreachableIds.add(memberId);
+            } else {
+                reachable.add(status);
+            }
+        }
+        Decision decision =
+                VotingGate.makeDecision(self, reachable, options.members().size());
+        if (decision == Decision.WAIT && !unreachableIds.isEmpty() && !unreachableIds.equals(loggedUnreachableIds)) {
+            loggedUnreachableIds = unreachableIds;
+            LOGGER.info(
+                    "No leader: waiting for members {}, which may have later changes. If they are lost, see"
+                            + " 'trimfan admin force-quorum --help'",
+                    unreachableIds);
+        }
+        return decision;
+    }
+
+    /** Returns null after {@link #ELECTION_TIMEOUT}, when the gate's decision may be out of date. */
+    private static @Nullable Vote runElection(Election election) throws InterruptedException {
+        FutureTask<Vote> result = new FutureTask<>(election::lookForLeader);
+        Thread thread = Thread.ofPlatform().name("registry-election").start(result);
+        try {
+            thread.join(ELECTION_TIMEOUT);
+        } finally {
+            thread.interrupt();
+            Uninterruptibles.joinUninterruptibly(thread);
+        }
+        return result.state() == Future.State.SUCCESS ? result.resultNow() : null;
+    }
+
+    private void recordDecision(Decision decision) {
+        if (decision == Decision.VOTE_AFTER_POSSIBLE_LOSS || decision == Decision.VOTE_BY_OVERRIDE) {
+            requiresNewEpoch = true;
+        }
+        if (decision == Decision.VOTE_BY_OVERRIDE) {
+            // An unreachable member may have led an epoch that no voter saw. Reusing its zxids would corrupt that
+            // member
+            // if it returned, so the next leader's epoch skips ahead to the time in minutes.
+            try {
+                setAcceptedEpoch(Math.max(
+                        getAcceptedEpoch(), Instant.EPOCH.until(Instant.now()).toMinutes()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

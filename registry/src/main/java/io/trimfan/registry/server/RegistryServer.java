@@ -1,0 +1,159 @@
+package io.trimfan.registry.server;
+
+import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.node.AdminServer;
+import io.trimfan.node.Metrics;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.RecoveryAdmin;
+import io.trimfan.registry.storage.RegistryPaths;
+import io.trimfan.registry.storage.Transaction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One registry member. It is ready while it is in a quorum that holds an initialized cluster. */
+public final class RegistryServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RegistryServer.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final int RETAINED_SNAPSHOT_COUNT = 3;
+    private static final int PURGE_INTERVAL_HOURS = 1;
+
+    private final RegistryOptions options;
+    private final QuorumOverride override;
+    private final GatedQuorumPeer peer;
+    private final DatadirCleanupManager snapshotPurger;
+    private final AdminServer adminServer;
+    private final Thread initializer;
+    private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+    private volatile boolean isInitialized;
+
+    private RegistryServer(RegistryOptions options) throws IOException {
+        this.options = options;
+        Files.createDirectories(options.dataDirectory());
+        override = new QuorumOverride(options.dataDirectory());
+        override.deleteFile();
+        QuorumPeerConfig config = ZooKeeperConfiguration.createConfig(options);
+        StatusExchange statusExchange = new StatusExchange(options);
+        peer = new GatedQuorumPeer(options, statusExchange, override);
+        adminServer = AdminServer.start(
+                options.host(), options.getMember(options.id()).adminPort(), createMetrics(peer), this::isReady);
+
+        Thread.ofPlatform().name("registry-peer").start(() -> runPeer(config));
+        CompletableFuture.anyOf(peer.getStartFuture(), termination).join();
+        adminServer.addEndpoint(
+                StatusExchange.PATH, nonce -> statusExchange.createResponse(peer.getMemberStatus(), nonce));
+        snapshotPurger = new DatadirCleanupManager(
+                config.getDataDir(), config.getDataLogDir(), RETAINED_SNAPSHOT_COUNT, PURGE_INTERVAL_HOURS);
+        snapshotPurger.start();
+        initializer = Thread.ofPlatform().name("registry-initializer").daemon().start(this::runInitializer);
+    }
+
+    /** Returns once the member listens, which is before it has joined a quorum. */
+    public static RegistryServer start(RegistryOptions options) throws IOException {
+        return new RegistryServer(options);
+    }
+
+    public boolean isReady() {
+        return isInitialized && peer.isServing();
+    }
+
+    /** Returns after {@link #close}, and throws if the member fails. */
+    public void awaitTermination() {
+        termination.join();
+    }
+
+    @Override
+    public void close() {
+        initializer.interrupt();
+        adminServer.close();
+        snapshotPurger.shutdown();
+        peer.shutdown();
+        termination.exceptionally(_ -> false).join();
+    }
+
+    private void runPeer(QuorumPeerConfig config) {
+        QuorumPeerMain main = new QuorumPeerMain() {
+            @Override
+            protected QuorumPeer getQuorumPeer() {
+                return peer;
+            }
+        };
+        try {
+            main.runFromConfig(config);
+            termination.complete(true);
+        } catch (IOException | AdminServerException | RuntimeException e) {
+            reportFailure(e);
+        }
+    }
+
+    private void runInitializer() {
+        try {
+            while (!peer.isServing() || !tryInitializeCluster()) {
+                Thread.sleep(POLL_INTERVAL);
+            }
+            override.deleteFile();
+            isInitialized = true;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } catch (IOException | RuntimeException e) {
+            reportFailure(e);
+        }
+    }
+
+    /** Returns false if the quorum was lost meanwhile. */
+    private boolean tryInitializeCluster() {
+        HostAndPort address =
+                HostAndPort.fromParts(options.getMember(options.id()).host(), options.clientPort());
+        try (RegistryClient client = RegistryClient.connect(address.toString(), options.credentials())) {
+            client.getSession().runOperation(znodes -> {
+                Transaction.initializeCluster(znodes);
+                znodes.applyAccessPolicy(RegistryPaths.BASE);
+                return true;
+            });
+            if (peer.requiresNewEpoch()) {
+                LOGGER.warn(
+                        "Started registry epoch {}, because changes may have been lost",
+                        new RecoveryAdmin(client).startNewEpoch());
+            }
+            return true;
+        } catch (TrimfanException e) {
+            if (e.getCode() != Code.UNAVAILABLE) {
+                throw e;
+            }
+            LOGGER.warn("Initialization will be retried: {}", e.getMessage());
+            return false;
+        }
+    }
+
+    private void reportFailure(Exception cause) {
+        termination.completeExceptionally(new TrimfanException(
+                Code.UNAVAILABLE,
+                cause,
+                "registry member %d with port %d and data directory %s failed: %s",
+                options.id(),
+                options.clientPort(),
+                options.dataDirectory(),
+                cause.getMessage()));
+    }
+
+    private static PrometheusMeterRegistry createMetrics(GatedQuorumPeer peer) {
+        PrometheusMeterRegistry metrics = Metrics.createRegistry();
+        Gauge.builder("trimfan.registry.serving", () -> peer.isServing() ? 1 : 0)
+                .register(metrics);
+        Gauge.builder("trimfan.registry.leader", () -> peer.getPeerState() == QuorumPeer.ServerState.LEADING ? 1 : 0)
+                .register(metrics);
+        return metrics;
+    }
+}
