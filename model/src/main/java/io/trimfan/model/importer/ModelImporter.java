@@ -4,6 +4,9 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.model.Model;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** Imports a model file of any supported format. A model either scores as its library does, or is refused. */
 public final class ModelImporter {
@@ -27,8 +30,13 @@ public final class ModelImporter {
         };
     }
 
-    /** Lets a caller refuse an oversized file before reading it. */
-    public static void checkArtifactSize(long byteCount) {
+    /** Returns the content of a model file. Refuses an oversized file before reading it. */
+    public static byte[] readArtifact(Path file) throws IOException {
+        checkArtifactSize(Files.size(file));
+        return Files.readAllBytes(file);
+    }
+
+    private static void checkArtifactSize(long byteCount) {
         if (byteCount > MAX_ARTIFACT_BYTES) {
             throw new TrimfanException(
                     Code.TOO_LARGE, "model file has %d bytes, the limit is %d", byteCount, MAX_ARTIFACT_BYTES);

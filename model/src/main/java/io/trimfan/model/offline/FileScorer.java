@@ -1,0 +1,30 @@
+package io.trimfan.model.offline;
+
+import com.google.common.primitives.Floats;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.model.Model;
+import io.trimfan.model.ReferenceScorer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the reference scorer over a file of {@link InputRows}. */
+public final class FileScorer {
+    private FileScorer() {}
+
+    /** Returns one score per row. A row that a cluster would list as unscored has a non-finite score. */
+    public static float[] scoreFile(Model model, Catalog catalog, Path rowsFile) throws IOException {
+        Signature signature = model.getSignature();
+        List<String> featureNames =
+                signature.getFeatures().stream().map(Feature::name).toList();
+        List<Float> scores = new ArrayList<>();
+        InputRows.forEachRow(rowsFile, catalog, signature, row -> {
+            boolean isComplete = row.keySet().containsAll(featureNames);
+            scores.add(isComplete ? ReferenceScorer.scoreRow(model, row) : Float.NaN);
+        });
+        return Floats.toArray(scores);
+    }
+}

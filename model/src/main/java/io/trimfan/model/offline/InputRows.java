@@ -1,0 +1,104 @@
+package io.trimfan.model.offline;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import io.trimfan.core.Json;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.core.value.ValueJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Reads model inputs from JSON Lines: one object per candidate, with features of any scope and an optional {@code id}.
+ * An omitted nullable feature is null, unless the row lists it under {@code _absent}, as a root's debug output does.
+ */
+public final class InputRows {
+    private static final String ABSENT_KEY = "_absent";
+
+    private InputRows() {}
+
+    /** Passes each row to {@code consumer}. A row has every feature of {@code signature} that is not absent. */
+    public static void forEachRow(
+            Path file, Catalog catalog, Signature signature, Consumer<Map<String, FeatureValue>> consumer)
+            throws IOException {
+        try (JsonParser parser = Json.MAPPER.createParser(Files.newInputStream(file))) {
+            try {
+                while (parser.nextToken() != null) {
+                    consumer.accept(readRow(parser, catalog, signature));
+                }
+            } catch (TrimfanException | JsonProcessingException e) {
+                JsonLocation location = parser.currentTokenLocation();
+                String cause = e instanceof JsonProcessingException syntaxError
+                        ? syntaxError.getOriginalMessage()
+                        : e.getMessage();
+                throw invalidArgument("%s:%d:%d: %s", file, location.getLineNr(), location.getColumnNr(), cause);
+            }
+        }
+    }
+
+    private static Map<String, FeatureValue> readRow(JsonParser parser, Catalog catalog, Signature signature)
+            throws IOException {
+        if (!parser.isExpectedStartObjectToken()) {
+            throw invalidArgument("expected one JSON object per line, got '%.100s'", parser.getText());
+        }
+        Map<String, FeatureValue> values = new HashMap<>();
+        Set<String> absentNames = Set.of();
+        String unknownKey = null;
+        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+            parser.nextToken();
+            Feature feature = catalog.findFeature(key);
+            if (feature != null) {
+                values.put(key, ValueJson.readValue(parser, feature));
+            } else if (key.equals(ABSENT_KEY)) {
+                absentNames = readNames(parser);
+            } else {
+                unknownKey = key.equals("id") ? unknownKey : key;
+                parser.skipChildren();
+            }
+        }
+        for (Feature feature : signature.getFeatures()) {
+            if (values.containsKey(feature.name()) || absentNames.contains(feature.name())) {
+                continue;
+            }
+            if (!feature.nullable()) {
+                throw invalidArgument(
+                        "row omits feature '%s', which the model reads and is not nullable", feature.name());
+            }
+            // An extra key, such as a label, is harmless unless it may be a misspelling that would become null.
+            if (unknownKey != null) {
+                throw invalidArgument(
+                        "row has key '%.300s', which is not in the catalog, and omits feature '%s'; remove or rename"
+                                + " the key, or set the feature to null",
+                        unknownKey, feature.name());
+            }
+            values.put(feature.name(), FeatureValue.NULL);
+        }
+        return values;
+    }
+
+    private static Set<String> readNames(JsonParser parser) throws IOException {
+        Set<String> names = new HashSet<>();
+        boolean isArray = parser.isExpectedStartArrayToken();
+        while (isArray && parser.nextToken() == JsonToken.VALUE_STRING) {
+            names.add(parser.getText());
+        }
+        if (!parser.hasToken(JsonToken.END_ARRAY)) {
+            throw invalidArgument("key '%s' requires an array of feature names", ABSENT_KEY);
+        }
+        return names;
+    }
+}
