@@ -1,0 +1,77 @@
+package io.trimfan.root.scoring;
+
+import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.deployment.Deployment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One root's view of the cluster. Counts are totals since the root started; quantiles cover its latest 1,024 samples.
+ *
+ * @param deployments without their histories
+ */
+public record RootStatus(
+        String rootId,
+        String clusterId,
+        boolean ready,
+        boolean registryConnected,
+        Traffic traffic,
+        List<PartitionStatus> partitions,
+        List<Deployment> deployments,
+        List<VersionStatus> versions) {
+
+    /**
+     * The root's requests, and the bytes that it sent to leaves for them.
+     *
+     * @param untrimmedBytes what sending the whole stored rows to every partition would have cost
+     */
+    public record Traffic(
+            long requestCount,
+            long completeCount,
+            long refusedCount,
+            Quantiles latencyMs,
+            long sentBytes,
+            long requiredBytes,
+            long untrimmedBytes) {}
+
+    public record PartitionStatus(
+            String partition, @Nullable String model, List<ReplicaStatus> replicas) {}
+
+    public record ReplicaStatus(
+            String leafId,
+            String address,
+            Health health,
+            @Nullable String model,
+            @Nullable String version,
+            @Nullable SignatureId signatureId,
+            int featureCount) {}
+
+    /** The state of a root's connection to a leaf, best first. */
+    public enum Health {
+        SERVING,
+        /** Slow or silent: used only when no other replica is, until it answers a probe quickly. */
+        EJECTED,
+        /** Connected, but loading, draining or without a model. */
+        NOT_SERVING,
+        DISCONNECTED,
+        /** Outside this root's subset of the partition's replicas. */
+        STANDBY
+    }
+
+    /**
+     * The traffic of one model version.
+     *
+     * @param requestCount the number of partition results
+     */
+    public record VersionStatus(
+            String model,
+            String version,
+            long requestCount,
+            long candidateCount,
+            long unscoredCount,
+            Quantiles latencyMs,
+            Quantiles scores) {}
+
+    /** All zero when there are no samples. */
+    public record Quantiles(double p01, double p10, double p50, double p90, double p99) {}
+}

@@ -1,0 +1,23 @@
+package io.trimfan.root.scoring;
+
+import io.trimfan.core.snapshot.InlineFeatures;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A validated scoring request.
+ *
+ * @param timeout the time from admission to the deadline
+ * @param partitions the partitions to ask, in addition to those of {@code models}
+ * @param models the models to ask; if both lists are empty, every partition with a model is asked
+ */
+@SuppressWarnings("ArrayRecordComponent") // Boxed IDs would cost an allocation per candidate.
+public record ScoreQuery(
+        long userId,
+        long[] candidateIds,
+        InlineFeatures features,
+        Duration timeout,
+        List<String> partitions,
+        List<String> models) {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofMillis(120);
+}

@@ -1,0 +1,36 @@
+package io.trimfan.root.scoring;
+
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the client API needs from a root. Thread-safe; no method blocks. */
+public interface ScoringService {
+    /** Admits one request, or returns null under overload. The request's deadline runs from this call. */
+    @Nullable
+    Permit tryAdmit();
+
+    /**
+     * Scores {@code query} and takes ownership of {@code permit}. The future completes before the deadline, and fails
+     * with a {@link io.trimfan.core.TrimfanException} if the query names an unknown partition or model.
+     */
+    CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit);
+
+    /** Looks a feature up in the catalog, and then in the signatures that leaves have announced. */
+    @Nullable
+    Feature findFeature(String name);
+
+    Catalog getCatalog();
+
+    /** Whether the registry is connected, so that a feature missing from the catalog does not exist. */
+    boolean isCatalogCurrent();
+
+    /** Drops cached rows after a write or deletion through this root. */
+    void invalidateRows(Scope scope, long[] entityIds);
+
+    boolean isReady();
+
+    RootStatus getStatus();
+}
