@@ -1,0 +1,89 @@
+package io.trimfan.bench.generator;
+
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.ValueType;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A feature whose value is a pure function of a row seed (see {@link Dataset#getRowSeed}). Integers are uniform over
+ * their type's whole range, and floating-point values over [-1, 1].
+ */
+public final class GeneratedFeature {
+    // Indexes into the feature's random stream. Elements use 0 and above.
+    private static final int NULL_INDEX = -1;
+    private static final int LENGTH_INDEX = -2;
+
+    private final Feature definition;
+    private final long streamOffset;
+    private final double nullFraction;
+    private final double logContinueProbability;
+
+    GeneratedFeature(Feature definition, double nullFraction, double meanListLength) {
+        this.definition = definition;
+        this.nullFraction = nullFraction;
+        streamOffset = Seeds.deriveSeed(0, definition.name());
+        logContinueProbability = StrictMath.log(meanListLength / (meanListLength + 1));
+    }
+
+    public static List<GeneratedFeature> sortCanonically(Collection<GeneratedFeature> features) {
+        return features.stream()
+                .sorted(Comparator.comparing(GeneratedFeature::getDefinition, Feature.CANONICAL_ORDER))
+                .toList();
+    }
+
+    public static Catalog toCatalog(List<GeneratedFeature> features) {
+        return Catalog.of(features.stream().map(GeneratedFeature::getDefinition).toList());
+    }
+
+    public Feature getDefinition() {
+        return definition;
+    }
+
+    public boolean isNull(long rowSeed) {
+        return nullFraction > 0 && getUniform(rowSeed, NULL_INDEX) < nullFraction;
+    }
+
+    /** Returns the number of elements of a non-null value. */
+    public int getLength(long rowSeed) {
+        if (!definition.list()) {
+            return definition.getElementCount();
+        }
+        double length = StrictMath.log(1 - getUniform(rowSeed, LENGTH_INDEX)) / logContinueProbability;
+        return Math.min((int) length, Feature.MAX_LIST_LENGTH);
+    }
+
+    /** Returns an element of a bool or integer feature. */
+    public long getLong(long rowSeed, int elementIndex) {
+        long bits = getBits(rowSeed, elementIndex);
+        ValueType type = definition.type();
+        return type == ValueType.BOOL ? bits & 1 : bits >> (Long.SIZE - Byte.SIZE * type.getByteWidth());
+    }
+
+    /** Returns an element of a floating-point feature, exactly representable in its type. */
+    public double getDouble(long rowSeed, int elementIndex) {
+        double value = (double) getBits(rowSeed, elementIndex) * 0x1p-63;
+        ValueType type = definition.type();
+        if (type == ValueType.FLOAT64) {
+            return value;
+        }
+        return type == ValueType.FLOAT32 ? (float) value : Float.float16ToFloat(Float.floatToFloat16((float) value));
+    }
+
+    /** Returns an element of any type, rounded to the float32 that a model computes with. */
+    public float getFloat(long rowSeed, int elementIndex) {
+        return definition.type().isFloatingPoint()
+                ? (float) getDouble(rowSeed, elementIndex)
+                : (float) getLong(rowSeed, elementIndex);
+    }
+
+    private double getUniform(long rowSeed, int index) {
+        return (double) (getBits(rowSeed, index) >>> 11) * 0x1p-53;
+    }
+
+    private long getBits(long rowSeed, int index) {
+        return Seeds.deriveSeed(rowSeed, streamOffset + index);
+    }
+}
