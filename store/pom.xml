@@ -20,6 +20,13 @@
       <artifactId>lettuce-core</artifactId>
     </dependency>
     <dependency>
+      <!-- Lettuce sets TCP_USER_TIMEOUT only on a native transport. -->
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-epoll</artifactId>
+      <classifier>linux-x86_64</classifier>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.xerial</groupId>
       <artifactId>sqlite-jdbc</artifactId>
     </dependency>

@@ -1,0 +1,132 @@
+package io.trimfan.store;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.store.StoreFutures.startOperation;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.row.RowFormat;
+import io.trimfan.store.StoreBackend.Commit;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** What all backends share: validation, revisions, group commit and row decoding. */
+final class BackedFeatureStore implements FeatureStore {
+    /*
+     * Each batch takes consecutive revisions from a random 63-bit start. A counter in the store would repeat after a
+     * restored backup or a failover, and a timestamp after a clock step. Randomness needs no state, so nothing can
+     * rewind it: two writes of one entity share a revision with probability 2^-63.
+     */
+    private final SecureRandom random = new SecureRandom();
+    private final StoreBackend backend;
+    private final LayoutCache layouts;
+    private final WriteQueue writeQueue;
+
+    BackedFeatureStore(StoreBackend backend) {
+        this.backend = backend;
+        layouts = new LayoutCache(backend);
+        writeQueue = new WriteQueue(changes -> backend.applyChanges(changes, layouts));
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids) {
+        return startOperation(() -> {
+            checkScope(scope);
+            return ids.length == 0
+                    ? decodeRows(scope, ids, new byte[0][])
+                    : backend.fetchRows(scope, ids).thenCompose(encodedRows -> decodeRows(scope, ids, encodedRows));
+        });
+    }
+
+    private CompletableFuture<@Nullable Row[]> decodeRows(Scope scope, long[] ids, byte[] @Nullable [] encodedRows) {
+        @Nullable Row[] rows = new Row[ids.length];
+        for (int index = 0; index < ids.length; index++) {
+            byte[] encodedRow = encodedRows[index];
+            if (encodedRow == null) {
+                continue;
+            }
+            try {
+                for (long layoutId : RowFormat.readLayoutIds(encodedRow)) {
+                    if (layouts.findLayout(layoutId) == null) {
+                        return layouts.loadLayout(layoutId).thenCompose(_ -> decodeRows(scope, ids, encodedRows));
+                    }
+                }
+                rows[index] = RowFormat.decode(encodedRow, layouts::findLayout);
+            } catch (TrimfanException e) {
+                throw new TrimfanException(e.getCode(), e, "%s id=%d: %s", scope, ids[index], e.getMessage());
+            }
+        }
+        return completedFuture(rows);
+    }
+
+    @Override
+    public PendingWrite submitRows(Scope scope, List<EntityWrite> writes) {
+        int rowCount = writes.size();
+        long firstRevision = random.nextLong(1, Long.MAX_VALUE - rowCount);
+        CompletableFuture<Commit> applied = submitChanges(
+                scope, rowCount, index -> RowChange.ofWrite(scope, writes.get(index), firstRevision + index));
+        return new PendingWrite(
+                firstRevision,
+                applied,
+                awaitSync(applied)
+                        .thenApply(_ -> LongStream.range(firstRevision, firstRevision + rowCount)
+                                .toArray()));
+    }
+
+    @Override
+    public CompletableFuture<Integer> deleteEntities(Scope scope, long[] ids) {
+        return awaitSync(submitChanges(scope, ids.length, index -> RowChange.ofDeletion(scope, ids[index])))
+                .thenApply(commit -> commit.existed().cardinality());
+    }
+
+    private CompletableFuture<Commit> submitChanges(
+            Scope scope, int entityCount, IntFunction<RowChange> changeFactory) {
+        return startOperation(() -> {
+            checkScope(scope);
+            if (entityCount > MAX_BATCH_SIZE) {
+                throw new TrimfanException(
+                        Code.TOO_LARGE, "a batch has %d entities, the limit is %d", entityCount, MAX_BATCH_SIZE);
+            }
+            return writeQueue.submitChanges(
+                    IntStream.range(0, entityCount).mapToObj(changeFactory).toList());
+        });
+    }
+
+    private static CompletableFuture<Commit> awaitSync(CompletableFuture<Commit> applied) {
+        return startOperation(
+                () -> applied.thenCompose(commit -> commit.synced().thenApply(_ -> commit)));
+    }
+
+    @Override
+    public CompletableFuture<List<Row>> sampleRows(Scope scope, int maxRowCount) {
+        return startOperation(() -> {
+            checkScope(scope);
+            return backend.sampleIds(scope, maxRowCount)
+                    .thenCompose(ids -> fetchRows(scope, ids))
+                    .thenApply(
+                            rows -> Arrays.stream(rows).filter(Objects::nonNull).toList());
+        });
+    }
+
+    private static void checkScope(Scope scope) {
+        if (!scope.isStored()) {
+            throw invalidArgument("scope '%s' is not stored, expected user or candidate", scope);
+        }
+    }
+
+    @Override
+    public void close() {
+        writeQueue.close();
+        backend.close();
+    }
+}

@@ -1,0 +1,53 @@
+package io.trimfan.store;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.Row;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of users and candidates. Thread-safe. Only {@link #open} and {@link #close} block.
+ *
+ * <p>Futures complete on the store's own threads, so their callbacks must not block. They fail with a {@link
+ * TrimfanException}. The writes and deletions of one instance are applied in call order. Each is atomic per entity; a
+ * call that fails may have been applied to any of its entities, and is safe to repeat.
+ */
+public interface FeatureStore extends AutoCloseable {
+    /** The limit on entities in one write or deletion. */
+    int MAX_BATCH_SIZE = 65_536;
+
+    /**
+     * Connects to the store at {@code uri}: {@code sqlite:PATH}, {@code valkey[s]://HOST:PORT} or {@code
+     * redis[s]://HOST:PORT}. A valid URI holds no secret.
+     */
+    static FeatureStore open(String uri) {
+        return new BackedFeatureStore(
+                switch (StoreUri.parse(uri)) {
+                    case StoreUri.Sqlite sqlite -> SqliteBackend.open(sqlite.file());
+                    case StoreUri.Valkey valkey -> ValkeyBackend.open(valkey);
+                });
+    }
+
+    /** Returns the row of each ID. An element is null only if the store answered that it has no such entity. */
+    CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids);
+
+    /** Replaces the given groups of each entity, keeps its other groups, and gives it a new revision. */
+    PendingWrite submitRows(Scope scope, List<EntityWrite> writes);
+
+    /** Like {@link #submitRows}; returns the new revisions once the store has acknowledged them as durable. */
+    default CompletableFuture<long[]> writeRows(Scope scope, List<EntityWrite> writes) {
+        return submitRows(scope, writes).acknowledged();
+    }
+
+    /** Deletes every group of each entity. Returns how many of the entities existed, once the deletion is durable. */
+    CompletableFuture<Integer> deleteEntities(Scope scope, long[] ids);
+
+    /** Returns up to {@code maxRowCount} rows, selected independently of ID order, age and content. */
+    CompletableFuture<List<Row>> sampleRows(Scope scope, int maxRowCount);
+
+    /** Releases threads and connections. Unacknowledged writes fail. */
+    @Override
+    void close();
+}

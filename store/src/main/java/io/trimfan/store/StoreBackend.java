@@ -1,0 +1,37 @@
+package io.trimfan.store;
+
+import io.trimfan.core.catalog.Scope;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A database that holds encoded rows by scope and ID, and the group layouts that decode them. */
+interface StoreBackend extends AutoCloseable {
+    /**
+     * The outcome of {@link #applyChanges}.
+     *
+     * @param existed the indices of the changes whose entity had a row
+     * @param synced completes when the changes are durable
+     */
+    record Commit(BitSet existed, CompletableFuture<?> synced) {}
+
+    /** Returns the encoded row of each ID, or null where there is none. Never blocks. */
+    CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids);
+
+    /** Returns the JSON of a layout. Never blocks. */
+    CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId);
+
+    /** Returns up to {@code maxIdCount} distinct IDs. Never blocks. */
+    CompletableFuture<long[]> sampleIds(Scope scope, int maxIdCount);
+
+    /**
+     * Applies {@code changes} in order, each after the layouts that it uses, and blocks until readers can see them.
+     * Only the writer thread calls this.
+     */
+    Commit applyChanges(List<RowChange> changes, LayoutCache layouts);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,52 @@
+package io.trimfan.store;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Throwables;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reports every failure of a store operation as a {@link TrimfanException}. */
+public final class StoreFutures {
+    private StoreFutures() {}
+
+    /** Blocks for the result of a store operation, and throws its failure unwrapped. */
+    public static <T extends @Nullable Object> T awaitResult(CompletionStage<T> operation) {
+        try {
+            return operation.toCompletableFuture().join();
+        } catch (CompletionException | CancellationException e) {
+            throw translateFailure(e);
+        }
+    }
+
+    /** Starts {@code operation}. Whether it throws or fails later, the failure arrives through the returned future. */
+    static <T> CompletableFuture<T> startOperation(Supplier<CompletableFuture<T>> operation) {
+        try {
+            return operation.get().exceptionally(failure -> {
+                throw translateFailure(failure);
+            });
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(translateFailure(e));
+        }
+    }
+
+    static TrimfanException translateFailure(Throwable failure) {
+        for (Throwable cause : Throwables.getCausalChain(failure)) {
+            if (cause instanceof TrimfanException translated) {
+                return translated;
+            }
+        }
+        return new TrimfanException(Code.UNAVAILABLE, failure, "feature store failed: %s", describeCause(failure));
+    }
+
+    static String describeCause(Throwable failure) {
+        Throwable cause = Throwables.getRootCause(failure);
+        return requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+    }
+}

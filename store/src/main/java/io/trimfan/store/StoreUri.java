@@ -1,0 +1,131 @@
+package io.trimfan.store;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.net.HostAndPort;
+import java.net.URLDecoder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The location of a feature store. URIs appear in process arguments, logs and cluster files, so one that contains a
+ * password is refused, and no error message repeats a refused URI.
+ */
+sealed interface StoreUri {
+    record Sqlite(Path file) implements StoreUri {
+        private static final String PREFIX = "sqlite:";
+    }
+
+    /**
+     * A Valkey or Redis server, or seed nodes of a cluster.
+     *
+     * @param waitAof whether a write is acknowledged only after WAITAOF. With {@code appendfsync everysec} this gives
+     *     the durability of {@code appendfsync always} without making reads wait for fsyncs. Off by default, because it
+     *     needs a standalone server of version 7.2 or later with {@code appendonly yes}; turn it on for such a server.
+     *     See journal/feature-store.md.
+     */
+    record Valkey(
+            List<HostAndPort> addresses,
+            int database,
+            @Nullable String username,
+            @Nullable Path passwordFile,
+            @Nullable Tls tls,
+            boolean waitAof)
+            implements StoreUri {
+        static final String PASSWORD_VARIABLE = "TRIMFAN_FEATURE_STORE_PASSWORD";
+        private static final int DEFAULT_PORT = 6379;
+        private static final List<String> PARAMETERS =
+                List.of("password_file", "ca_file", "cert_file", "key_file", "waitaof");
+        private static final Pattern SYNTAX = Pattern.compile("(?:valkey|redis)(?<tls>s)?://(?:(?<user>[^@/?]*)@)?"
+                + "(?<addresses>[^@/?]+)(?:/(?<database>\\d{1,5})?)?(?:\\?(?<query>[^@]*))?");
+
+        private static Valkey parse(Matcher parts) {
+            String username = Strings.emptyToNull(parts.group("user"));
+            if (username != null && username.contains(":")) {
+                throw invalidArgument(
+                        "a feature store URI must not contain a password; add ?password_file=FILE or set %s",
+                        PASSWORD_VARIABLE);
+            }
+            Map<String, String> parameters = Splitter.on('&')
+                    .omitEmptyStrings()
+                    .withKeyValueSeparator(Splitter.on('=').limit(2))
+                    .split(Strings.nullToEmpty(parts.group("query")));
+            for (String name : parameters.keySet()) {
+                if (!PARAMETERS.contains(name)) {
+                    throw invalidArgument(
+                            "the feature store URI has the unknown parameter '%s', expected one of %s",
+                            name, PARAMETERS);
+                }
+            }
+            Tls tls = new Tls(
+                    findPath(parameters, "ca_file"),
+                    findPath(parameters, "cert_file"),
+                    findPath(parameters, "key_file"));
+            if (parts.group("tls") == null && (tls.caFile() != null || tls.certificateFile() != null)) {
+                throw invalidArgument("ca_file, cert_file and key_file require the scheme valkeys:// or rediss://");
+            }
+            String waitAof = parameters.getOrDefault("waitaof", "false");
+            if (!waitAof.equals("true") && !waitAof.equals("false")) {
+                throw invalidArgument("the feature store URI has waitaof=%s, expected true or false", waitAof);
+            }
+            return new Valkey(
+                    Splitter.on(',')
+                            .splitToStream(parts.group("addresses"))
+                            .map(address -> HostAndPort.fromString(address).withDefaultPort(DEFAULT_PORT))
+                            .toList(),
+                    parts.group("database") == null ? 0 : Integer.parseInt(parts.group("database")),
+                    username == null ? null : decodeComponent(username),
+                    findPath(parameters, "password_file"),
+                    parts.group("tls") == null ? null : tls,
+                    Boolean.parseBoolean(waitAof));
+        }
+
+        private static @Nullable Path findPath(Map<String, String> parameters, String name) {
+            String value = parameters.get(name);
+            return value == null ? null : Path.of(decodeComponent(value));
+        }
+
+        private static String decodeComponent(String component) {
+            return URLDecoder.decode(component.replace("+", "%2B"), UTF_8);
+        }
+    }
+
+    /** PEM files. Without {@code caFile}, the JDK's trust store verifies the server. */
+    record Tls(
+            @Nullable Path caFile,
+            @Nullable Path certificateFile,
+            @Nullable Path keyFile) {
+        public Tls {
+            if ((certificateFile == null) != (keyFile == null)) {
+                throw invalidArgument("the feature store URI must have both cert_file and key_file, or neither");
+            }
+        }
+    }
+
+    static StoreUri parse(String uri) {
+        if (uri.startsWith(Sqlite.PREFIX) && !uri.equals(Sqlite.PREFIX)) {
+            return new Sqlite(Path.of(uri.substring(Sqlite.PREFIX.length())).toAbsolutePath());
+        }
+        Matcher parts = Valkey.SYNTAX.matcher(uri);
+        if (!parts.matches()) {
+            throw createSyntaxError();
+        }
+        try {
+            return Valkey.parse(parts);
+        } catch (IllegalArgumentException _) {
+            throw createSyntaxError();
+        }
+    }
+
+    private static RuntimeException createSyntaxError() {
+        return invalidArgument("the feature store URI is malformed, expected sqlite:PATH or"
+                + " valkey|valkeys|redis|rediss://[USER@]HOST[:PORT][,HOST[:PORT]...][/DATABASE][?NAME=VALUE&...]");
+    }
+}

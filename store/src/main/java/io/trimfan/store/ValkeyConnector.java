@@ -1,0 +1,229 @@
+package io.trimfan.store;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
+import io.lettuce.core.AbstractRedisClient;
+import io.lettuce.core.ClientOptions;
+import io.lettuce.core.RedisChannelHandler;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisConnectionStateListener;
+import io.lettuce.core.RedisException;
+import io.lettuce.core.RedisURI;
+import io.lettuce.core.SocketOptions;
+import io.lettuce.core.SslOptions;
+import io.lettuce.core.TimeoutOptions;
+import io.lettuce.core.cluster.ClusterClientOptions;
+import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
+import io.lettuce.core.cluster.RedisClusterClient;
+import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
+import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
+import io.lettuce.core.codec.ByteArrayCodec;
+import io.lettuce.core.resource.ClientResources;
+import io.lettuce.core.resource.Delay;
+import io.lettuce.core.resource.NettyCustomizer;
+import io.netty.channel.Channel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and owns self-reconnecting connections to one server or cluster. */
+final class ValkeyConnector implements AutoCloseable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
+    private static final Duration TOPOLOGY_REFRESH_PERIOD = Duration.ofSeconds(30);
+    private static final Duration MIN_TOPOLOGY_REFRESH_INTERVAL = Duration.ofSeconds(1);
+    private static final int THREAD_COUNT = 2;
+
+    /**
+     * The bounds of one connection.
+     *
+     * @param unacknowledgedTimeout how long sent bytes may lack a TCP acknowledgement before the connection is
+     *     replaced. Without it, TCP's exponential backoff can double the length of a network outage.
+     */
+    record Limits(int maxPendingCommands, Duration commandTimeout, Duration unacknowledgedTimeout) {}
+
+    private final List<RedisURI> seedUris;
+    private final SslOptions sslOptions;
+    private final ClientResources resources;
+    private final List<AbstractRedisClient> clients = new ArrayList<>();
+    private final boolean cluster;
+
+    /** Throws unless one of the addresses of {@code uri} answers. */
+    ValkeyConnector(StoreUri.Valkey uri) {
+        seedUris = createSeedUris(uri);
+        sslOptions = createSslOptions(uri.tls());
+        resources = ClientResources.builder()
+                .ioThreadPoolSize(THREAD_COUNT)
+                .computationThreadPoolSize(THREAD_COUNT)
+                .reconnectDelay(Delay.constant(RECONNECT_DELAY))
+                .nettyCustomizer(new NettyCustomizer() {
+                    // A cluster needs one command per key. This sends all that are queued in one system call.
+                    @Override
+                    public void afterChannelInitialized(Channel channel) {
+                        channel.pipeline()
+                                .addFirst(new FlushConsolidationHandler(
+                                        FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
+                    }
+                })
+                .build();
+        try {
+            cluster = queryClusterMode();
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    boolean isCluster() {
+        return cluster;
+    }
+
+    /** Opens a connection. {@code disconnectListener} runs whenever it is lost, before it reconnects. */
+    RedisClusterAsyncCommands<byte[], byte[]> openConnection(Limits limits, Runnable disconnectListener) {
+        RedisConnectionStateListener listener = new RedisConnectionStateListener() {
+            @Override
+            public void onRedisDisconnected(RedisChannelHandler<?, ?> connection) {
+                disconnectListener.run();
+            }
+        };
+        if (!cluster) {
+            RedisClient client = RedisClient.create(resources, seedUris.getFirst());
+            clients.add(client);
+            client.setOptions(createClientOptions(limits));
+            client.addListener(listener);
+            return client.connect(ByteArrayCodec.INSTANCE).async();
+        }
+        RedisClusterClient client = RedisClusterClient.create(resources, seedUris);
+        clients.add(client);
+        ClusterClientOptions.Builder options = ClusterClientOptions.builder()
+                .topologyRefreshOptions(ClusterTopologyRefreshOptions.builder()
+                        .enablePeriodicRefresh(TOPOLOGY_REFRESH_PERIOD)
+                        .adaptiveRefreshTriggersTimeout(MIN_TOPOLOGY_REFRESH_INTERVAL)
+                        .build());
+        configureClient(options, limits);
+        client.setOptions(options.build());
+        client.addListener(listener);
+        StatefulRedisClusterConnection<byte[], byte[]> connection = client.connect(ByteArrayCodec.INSTANCE);
+        connectAllNodes(connection);
+        return connection.async();
+    }
+
+    /** Lettuce connects to a node on first use, and rejects commands meanwhile. A node that is down is retried then. */
+    private static void connectAllNodes(StatefulRedisClusterConnection<?, ?> connection) {
+        CompletableFuture<?>[] attempts = connection.getPartitions().stream()
+                .map(node -> connection.getConnectionAsync(
+                        node.getUri().getHost(), node.getUri().getPort()))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(attempts).handle((_, _) -> true).join();
+    }
+
+    private ClientOptions createClientOptions(Limits limits) {
+        ClientOptions.Builder options = ClientOptions.builder();
+        configureClient(options, limits);
+        return options.build();
+    }
+
+    private void configureClient(ClientOptions.Builder options, Limits limits) {
+        options.disconnectedBehavior(ClientOptions.DisconnectedBehavior.REJECT_COMMANDS)
+                // A replayed write could merge with other groups than before, under the same revision.
+                .replayFilter(_ -> true)
+                .requestQueueSize(limits.maxPendingCommands())
+                .timeoutOptions(TimeoutOptions.enabled(limits.commandTimeout()))
+                .socketOptions(SocketOptions.builder()
+                        .connectTimeout(CONNECT_TIMEOUT)
+                        .tcpUserTimeout(SocketOptions.TcpUserTimeoutOptions.builder()
+                                .enable()
+                                .tcpUserTimeout(limits.unacknowledgedTimeout())
+                                .build())
+                        .build())
+                .sslOptions(sslOptions);
+    }
+
+    private boolean queryClusterMode() {
+        List<String> failures = new ArrayList<>();
+        for (RedisURI seedUri : seedUris) {
+            try (RedisClient client = RedisClient.create(resources, seedUri)) {
+                client.setOptions(
+                        createClientOptions(new Limits(Integer.MAX_VALUE, HANDSHAKE_TIMEOUT, HANDSHAKE_TIMEOUT)));
+                return client.connect().sync().info("cluster").contains("cluster_enabled:1");
+            } catch (RedisException e) {
+                failures.add(
+                        "%s:%d (%s)".formatted(seedUri.getHost(), seedUri.getPort(), StoreFutures.describeCause(e)));
+            }
+        }
+        throw new TrimfanException(
+                Code.UNAVAILABLE, "cannot connect to the feature store at %s", String.join(", ", failures));
+    }
+
+    private static List<RedisURI> createSeedUris(StoreUri.Valkey uri) {
+        String password = readPassword(uri.passwordFile());
+        String username = uri.username();
+        if (username != null && password.isEmpty()) {
+            throw invalidArgument(
+                    "the feature store URI names a user, which requires ?password_file=FILE or %s",
+                    StoreUri.Valkey.PASSWORD_VARIABLE);
+        }
+        return uri.addresses().stream()
+                .map(address -> {
+                    RedisURI.Builder builder = RedisURI.Builder.redis(address.getHost(), address.getPort())
+                            .withDatabase(uri.database())
+                            .withSsl(uri.tls() != null)
+                            .withTimeout(HANDSHAKE_TIMEOUT);
+                    if (!password.isEmpty()) {
+                        builder.withAuthentication(username == null ? "default" : username, password);
+                    }
+                    return builder.build();
+                })
+                .toList();
+    }
+
+    private static String readPassword(@Nullable Path passwordFile) {
+        if (passwordFile == null) {
+            return Strings.nullToEmpty(System.getenv(StoreUri.Valkey.PASSWORD_VARIABLE));
+        }
+        try {
+            return CharMatcher.anyOf("\r\n").trimTrailingFrom(Files.readString(passwordFile));
+        } catch (IOException e) {
+            throw invalidArgument("cannot read password_file=%s: %s", passwordFile, e);
+        }
+    }
+
+    private static SslOptions createSslOptions(StoreUri.@Nullable Tls tls) {
+        SslOptions.Builder builder = SslOptions.builder();
+        if (tls != null && tls.caFile() != null) {
+            builder.trustManager(checkReadable(tls.caFile()));
+        }
+        if (tls != null && tls.certificateFile() != null && tls.keyFile() != null) {
+            builder.keyManager(checkReadable(tls.certificateFile()), checkReadable(tls.keyFile()), null);
+        }
+        return builder.build();
+    }
+
+    private static File checkReadable(Path file) {
+        if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+            throw invalidArgument("cannot read the feature store's TLS file %s", file);
+        }
+        return file.toFile();
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(AbstractRedisClient::close);
+        resources
+                .shutdown(0, CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .awaitUninterruptibly(HANDSHAKE_TIMEOUT.toMillis());
+    }
+}

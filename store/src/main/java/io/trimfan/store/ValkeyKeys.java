@@ -1,0 +1,42 @@
+package io.trimfan.store;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.trimfan.core.catalog.Scope;
+import java.util.HexFormat;
+
+/** The key space: a string {@code trimfan:SCOPE:ID} per row, and one hash of layouts by hexadecimal ID. */
+final class ValkeyKeys {
+    private static final String PREFIX = "trimfan:";
+
+    private ValkeyKeys() {}
+
+    static String getRowPrefix(Scope scope) {
+        return scope == Scope.USER ? PREFIX + "user:" : PREFIX + "candidate:";
+    }
+
+    static byte[] encodeRowKey(Scope scope, long id) {
+        return (getRowPrefix(scope) + id).getBytes(US_ASCII);
+    }
+
+    static long decodeRowKey(Scope scope, byte[] key) {
+        return Long.parseLong(
+                new String(key, US_ASCII).substring(getRowPrefix(scope).length()));
+    }
+
+    static byte[] encodeLayoutsKey() {
+        return (PREFIX + "layouts").getBytes(US_ASCII);
+    }
+
+    static byte[] encodeLayoutField(long layoutId) {
+        return HexFormat.of().toHexDigits(layoutId).getBytes(US_ASCII);
+    }
+
+    static long decodeLayoutField(byte[] field) {
+        return HexFormat.fromHexDigitsToLong(new String(field, US_ASCII));
+    }
+
+    static byte[] encodeSyncMarkerKey() {
+        return (PREFIX + "sync").getBytes(US_ASCII);
+    }
+}

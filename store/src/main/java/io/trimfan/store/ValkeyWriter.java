@@ -1,0 +1,148 @@
+package io.trimfan.store;
+
+import static io.trimfan.store.StoreFutures.awaitResult;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.Resources;
+import io.lettuce.core.RedisFuture;
+import io.lettuce.core.ScriptOutputType;
+import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.StoreBackend.Commit;
+import io.trimfan.store.ValkeyConnector.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Applies changes with a server-side script, which merges groups atomically and without a round trip. */
+final class ValkeyWriter {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Limits LIMITS = new Limits(2 * FeatureStore.MAX_BATCH_SIZE, TIMEOUT, TIMEOUT);
+
+    /** A script blocks the server's readers while it runs, for about 5 microseconds per row. */
+    private static final int ROWS_PER_SCRIPT = 64;
+
+    /** Sent with every call: retrying an EVALSHA after NOSCRIPT would reorder pipelined writes. */
+    private static final byte[] SCRIPT = loadScript();
+
+    private final AtomicLong disconnectCount = new AtomicLong();
+    private final RedisClusterAsyncCommands<byte[], byte[]> connection;
+    private final @Nullable AofSyncer aofSyncer;
+    private final int rowsPerScript;
+
+    ValkeyWriter(ValkeyConnector connector, boolean waitAof) {
+        connection = connector.openConnection(LIMITS, () -> {});
+        aofSyncer = waitAof
+                ? new AofSyncer(connector.openConnection(LIMITS, disconnectCount::incrementAndGet), TIMEOUT)
+                : null;
+        // In a cluster, all keys of a script must be in one hash slot.
+        rowsPerScript = connector.isCluster() ? 1 : ROWS_PER_SCRIPT;
+    }
+
+    /** See {@link StoreBackend#applyChanges}. */
+    Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
+        long initialDisconnectCount = disconnectCount.get();
+        byte[] aliases = encodeAliases(storeLayouts(layouts.addLayouts(changes)), layouts);
+        List<RedisFuture<List<Long>>> replies = Lists.partition(changes, rowsPerScript).stream()
+                .map(partition -> sendScript(partition, aliases))
+                .toList();
+        BitSet existed = new BitSet();
+        int changeIndex = 0;
+        for (RedisFuture<List<Long>> reply : replies) {
+            for (long flag : awaitResult(reply)) {
+                existed.set(changeIndex++, flag == 1);
+            }
+        }
+        return new Commit(existed, requestSync(initialDisconnectCount));
+    }
+
+    /**
+     * Stores those of {@code usedLayouts} that are missing, and returns the IDs of all stored layouts. Every commit
+     * checks, because the store may have been flushed or restored since the last.
+     */
+    private Set<Long> storeLayouts(Collection<GroupLayout> usedLayouts) {
+        byte[] key = ValkeyKeys.encodeLayoutsKey();
+        Set<Long> layoutIds =
+                new HashSet<>(Lists.transform(awaitResult(connection.hkeys(key)), ValkeyKeys::decodeLayoutField));
+        for (GroupLayout layout : usedLayouts) {
+            if (layoutIds.add(layout.getId())) {
+                awaitResult(connection.hset(key, ValkeyKeys.encodeLayoutField(layout.getId()), layout.toJson()));
+            }
+        }
+        return layoutIds;
+    }
+
+    /**
+     * Tells the script which layouts have the same group name and therefore replace each other. The result is empty
+     * unless the store has been used with two different catalogs.
+     */
+    private static byte[] encodeAliases(Set<Long> layoutIds, LayoutCache layouts) {
+        ByteBuffer aliases =
+                ByteBuffer.allocate(2 * Long.BYTES * layoutIds.size()).order(ByteOrder.LITTLE_ENDIAN);
+        Map<String, Long> firstIdByName = new HashMap<>();
+        for (long layoutId : layoutIds) {
+            FeatureGroup group = awaitResult(layouts.loadLayout(layoutId)).getGroup();
+            Long firstId = firstIdByName.putIfAbsent(group.scope() + "/" + group.name(), layoutId);
+            if (firstId != null) {
+                aliases.putLong(layoutId).putLong(firstId);
+            }
+        }
+        return Arrays.copyOf(aliases.array(), aliases.position());
+    }
+
+    private RedisFuture<List<Long>> sendScript(List<RowChange> changes, byte[] aliases) {
+        byte[][] keys = new byte[changes.size()][];
+        byte[][] arguments = new byte[changes.size() + 1][];
+        for (int index = 0; index < keys.length; index++) {
+            RowChange change = changes.get(index);
+            keys[index] = ValkeyKeys.encodeRowKey(change.scope(), change.id());
+            arguments[index] = change.encodedRow();
+        }
+        arguments[keys.length] = aliases;
+        return connection.eval(SCRIPT, ScriptOutputType.MULTI, keys, arguments);
+    }
+
+    private CompletableFuture<?> requestSync(long initialDisconnectCount) {
+        if (aofSyncer == null) {
+            return completedFuture(null);
+        }
+        return aofSyncer.requestSync().thenRun(() -> {
+            // The fsync of a restarted server says nothing about the writes that its predecessor applied.
+            if (disconnectCount.get() != initialDisconnectCount) {
+                throw new TrimfanException(
+                        Code.UNAVAILABLE, "the feature store disconnected before it acknowledged the write");
+            }
+        });
+    }
+
+    private static byte[] loadScript() {
+        try {
+            return Resources.readLines(Resources.getResource(ValkeyWriter.class, "apply-changes.lua"), UTF_8).stream()
+                    .map(String::strip)
+                    .filter(line -> !line.startsWith("--"))
+                    .collect(joining("\n"))
+                    .getBytes(UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+-- Writes or deletes rows, and returns for each whether it existed (1 or 0).
+--
+-- KEYS[i]          the key of a row
+-- ARGV[i]          a row with the new revision and the groups to replace, or '' to delete the row
+-- ARGV[#KEYS + 1]  pairs of 8-byte layout IDs; the first of a pair names the same group as the second
+--
+-- A row (see RowFormat) is u8 format version, i64 revision, then per group: i64 layout ID, i32 length, bytes.
+local aliases = {}
+for alias, id in ARGV[#KEYS + 1]:gmatch('(........)(........)') do
+  aliases[alias] = id
+end
+
+-- Returns the canonical layout ID of the group at offset, and the offset of the next group.
+local function readGroup(row, offset)
+  local id, length = struct.unpack('<c8I4', row, offset)
+  return aliases[id] or id, offset + 12 + length
+end
+
+local function mergeRows(old, new)
+  local replaced, offset, id = {}, 10
+  while offset <= #new do
+    id, offset = readGroup(new, offset)
+    replaced[id] = true
+  end
+  offset = 10
+  while offset <= #old do
+    local start = offset
+    id, offset = readGroup(old, offset)
+    if not replaced[id] then
+      new = new .. old:sub(start, offset - 1)
+    end
+  end
+  return new
+end
+
+local existed = {}
+for i, key in ipairs(KEYS) do
+  local new = ARGV[i]
+  if new == '' then
+    existed[i] = redis.call('DEL', key)
+  else
+    local old = redis.call('GET', key)
+    if old and old:byte() ~= new:byte() then
+      return redis.error_reply(key .. ' has an unsupported row format version')
+    end
+    redis.call('SET', key, old and mergeRows(old, new) or new)
+    existed[i] = old and 1 or 0
+  end
+end
+return existed

@@ -1,0 +1,108 @@
+package io.trimfan.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.base.Splitter;
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A real server process on a loopback port. */
+final class ValkeyServer implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final List<String> command = new ArrayList<>();
+    private final Path logFile;
+    private final int port;
+    private Process process;
+
+    ValkeyServer(Path directory, String... arguments) throws IOException {
+        port = findFreePort();
+        logFile = Files.createDirectories(directory).resolve("server.log");
+        command.addAll(List.of(findExecutable().toString(), "--port", Integer.toString(port)));
+        command.addAll(List.of("--bind", "127.0.0.1", "--dir", directory.toString(), "--save", ""));
+        command.addAll(List.of(arguments));
+        startProcess();
+    }
+
+    static int findFreePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+
+    private static Path findExecutable() {
+        Optional<Path> executable = Stream.of("valkey-server", "redis-server")
+                .flatMap(name -> Splitter.on(File.pathSeparator)
+                        .splitToStream(System.getenv("PATH"))
+                        .map(directory -> Path.of(directory, name)))
+                .filter(Files::isExecutable)
+                .findFirst();
+        String message = "neither valkey-server nor redis-server is on PATH";
+        if (!Boolean.parseBoolean(System.getenv("TRIMFAN_REQUIRE_VALKEY"))) {
+            assumeTrue(executable.isPresent(), message);
+        }
+        return executable.orElseThrow(() -> new AssertionError("TRIMFAN_REQUIRE_VALKEY=true, but " + message));
+    }
+
+    int getPort() {
+        return port;
+    }
+
+    String getUri() {
+        return "valkey://127.0.0.1:" + port;
+    }
+
+    void startProcess() throws IOException {
+        process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
+        await().atMost(TIMEOUT)
+                .pollInterval(Duration.ofMillis(20))
+                .failFast(() -> assertThat(process.isAlive())
+                        .as(Files.readString(logFile))
+                        .isTrue())
+                .until(() -> Files.readString(logFile).contains("Ready to accept connections"));
+    }
+
+    void killProcess() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    void sendSignal(String signal) throws IOException {
+        new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, process.pid()))
+                .start()
+                .onExit()
+                .join();
+    }
+
+    /** Runs an inline command, and returns the first line of its reply's content. */
+    String runCommand(String inlineCommand) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream().write((inlineCommand + "\r\n").getBytes(UTF_8));
+            BufferedReader reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            String line = reply.readLine();
+            return line.matches("\\$\\d+") ? reply.readLine() : line;
+        }
+    }
+
+    @Override
+    public void close() {
+        killProcess();
+    }
+}

@@ -1,0 +1,140 @@
+package io.trimfan.store;
+
+import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.store.StoreFutures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.row.Row;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ValkeyStoreTest extends FeatureStoreContract {
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    ValkeyServer server;
+
+    @Override
+    String createStore() throws IOException {
+        server = new ValkeyServer(directory, "--appendonly", "yes", "--appendfsync", "always");
+        return server.getUri();
+    }
+
+    private FeatureStore openWithWaitAof(String fsyncPolicy) throws IOException {
+        assumeFalse(server.runCommand("WAITAOF 0 0 0").contains("unknown command"), "WAITAOF requires version 7.2");
+        assertThat(server.runCommand("CONFIG SET appendfsync " + fsyncPolicy)).isEqualTo("+OK");
+        return FeatureStore.open(uri + "?waitaof=true");
+    }
+
+    private Row awaitRow(long id) {
+        return await().atMost(ValkeyServer.TIMEOUT).ignoreExceptions().until(() -> fetchRow(id), Objects::nonNull);
+    }
+
+    @Test
+    void outageFailsOperationsAndLosesNoAcknowledgedWrite() throws IOException {
+        long revision = writeRow(1, createGroup("tags", 1));
+
+        server.killProcess();
+        assertFailure(store.fetchRows(CANDIDATE, new long[] {1}), Code.UNAVAILABLE, "feature store");
+        assertFailure(store.deleteEntities(CANDIDATE, new long[] {1}), Code.UNAVAILABLE, "feature store");
+        assertThatThrownBy(() -> FeatureStore.open(uri)).hasMessageContaining("127.0.0.1:" + server.getPort());
+        server.startProcess();
+
+        assertThat(awaitRow(1).getRevision()).isEqualTo(revision);
+    }
+
+    @Test
+    void fetchesFromPausedServerAreBounded() throws IOException {
+        long revision = writeRow(1, createGroup("tags", 1));
+
+        server.sendSignal("STOP");
+        List<CompletableFuture<Row[]>> fetches = Stream.generate(() -> store.fetchRows(CANDIDATE, new long[] {2}))
+                .limit(3000)
+                .toList();
+        assertFailure(fetches.getLast(), Code.UNAVAILABLE, "size exceeded: 1024");
+        server.sendSignal("CONT");
+
+        assertThat(awaitRow(1).getRevision()).isEqualTo(revision);
+    }
+
+    @Test
+    void restoredBackupRepeatsNoRevisionAndRegainsLayouts() throws IOException {
+        try (ValkeyServer snapshotServer = new ValkeyServer(directory.resolve("snapshots"));
+                FeatureStore writer = FeatureStore.open(snapshotServer.getUri())) {
+            long savedRevision = awaitResult(writer.writeRows(CANDIDATE, createWrites(1, 1, createGroup("saved"))))[0];
+            assertThat(snapshotServer.runCommand("SAVE")).isEqualTo("+OK");
+            long lostRevision = awaitResult(writer.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags", 1))))[0];
+            snapshotServer.killProcess();
+            snapshotServer.startProcess();
+
+            await().atMost(ValkeyServer.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() ->
+                            awaitResult(writer.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags", 2)))));
+
+            try (FeatureStore reader = FeatureStore.open(snapshotServer.getUri())) {
+                Row row = fetchRow(reader, 1);
+                assertThat(row.getRevision()).isNotIn(savedRevision, lostRevision);
+                assertThat(row.copyGroups()).containsExactlyInAnyOrder(createGroup("saved"), createGroup("tags", 2));
+            }
+        }
+    }
+
+    @Test
+    void writeAcknowledgedByWaitAofSurvivesKill() throws IOException {
+        try (FeatureStore writer = openWithWaitAof("everysec")) {
+            long revision = awaitResult(writer.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags"))))[0];
+            server.killProcess();
+            server.startProcess();
+
+            assertThat(awaitRow(1).getRevision()).isEqualTo(revision);
+        }
+    }
+
+    @Test
+    void waitAofNeverAcknowledgesWriteWithoutFsync() throws IOException {
+        try (FeatureStore writer = openWithWaitAof("no")) {
+            PendingWrite first = writer.submitRows(CANDIDATE, createWrites(1, 1, createGroup("tags")));
+            awaitResult(first.applied());
+            PendingWrite second = writer.submitRows(CANDIDATE, createWrites(2, 1, createGroup("tags")));
+            awaitResult(second.applied());
+            assertThat(fetchRow(2)).isNotNull();
+
+            server.killProcess();
+            server.startProcess();
+
+            assertFailure(first.acknowledged(), Code.UNAVAILABLE, "feature store");
+            assertFailure(second.acknowledged(), Code.UNAVAILABLE, "feature store");
+        }
+    }
+
+    @Test
+    void rowOfNewerFormatIsNeitherReadNorOverwritten() throws IOException {
+        assertThat(server.runCommand("SET trimfan:candidate:7 \"\\x02abcdefgh\""))
+                .isEqualTo("+OK");
+
+        assertThatThrownBy(() -> writeRow(7, createGroup("tags"))).hasMessageContaining("unsupported row format");
+        assertFailure(store.fetchRows(CANDIDATE, new long[] {7}), Code.DATA_LOSS, "format version 2");
+    }
+
+    @Test
+    void databasesAreSeparate() {
+        writeRow(1, createGroup("tags"));
+
+        try (FeatureStore otherDatabase = FeatureStore.open(uri + "/3")) {
+            assertThat(fetchRow(otherDatabase, 1)).isNull();
+        }
+    }
+}
