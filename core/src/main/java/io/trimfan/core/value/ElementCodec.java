@@ -117,7 +117,7 @@ public final class ElementCodec {
         }
     }
 
-    static double decodeDouble(ValueType type, long element) {
+    public static double decodeDouble(ValueType type, long element) {
         return switch (type) {
             case BOOL, INT8, INT32, INT64 -> (double) element;
             case FLOAT16 -> Float.float16ToFloat((short) element);

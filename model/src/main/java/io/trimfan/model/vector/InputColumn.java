@@ -1,0 +1,55 @@
+package io.trimfan.model.vector;
+
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.value.ElementCodec;
+import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.tree.InputEncoding;
+import io.trimfan.model.tree.Precision;
+import io.trimfan.model.tree.TreeInput;
+import java.lang.foreign.MemorySegment;
+
+/** A {@link TreeInput} with everything that is needed to decode it from a payload. */
+record InputColumn(
+        int featureIndex,
+        int elementIndex,
+        ValueType type,
+        boolean perCandidate,
+        boolean nullable,
+        InputEncoding encoding,
+        Precision precision) {
+
+    static InputColumn[] compileInputs(TreeEnsemble ensemble) {
+        return ensemble.inputs().stream().map(input -> of(ensemble, input)).toArray(InputColumn[]::new);
+    }
+
+    private static InputColumn of(TreeEnsemble ensemble, TreeInput input) {
+        Feature feature = ensemble.getSignature().getFeatures().get(input.featureIndex());
+        return new InputColumn(
+                input.featureIndex(),
+                input.elementIndex(),
+                feature.type(),
+                feature.scope().isPerCandidate(),
+                feature.nullable(),
+                input.encoding(),
+                ensemble.precision());
+    }
+
+    /** Whether {@link #decodeBits} preserves the order of elements, and never returns NaN. */
+    boolean isMonotonic() {
+        return encoding == InputEncoding.Numeric.IDENTITY || encoding == InputEncoding.Numeric.FLUSH_TO_ZERO;
+    }
+
+    /** Returns the value that tree nodes read for an element with these sign-extended stored bits. */
+    double decodeBits(long bits) {
+        return type.isFloatingPoint()
+                ? encoding.encodeDouble(ElementCodec.decodeDouble(type, bits), precision)
+                : encoding.encodeLong(bits, precision);
+    }
+
+    /** Returns the decoded element that is {@code index} elements after {@code offset}. */
+    double readValue(MemorySegment segment, long offset, int index) {
+        int byteWidth = type.getByteWidth();
+        return decodeBits(Elements.readBits(segment, offset + (long) index * byteWidth, byteWidth));
+    }
+}

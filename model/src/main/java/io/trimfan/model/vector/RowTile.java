@@ -1,0 +1,99 @@
+package io.trimfan.model.vector;
+
+import static java.util.Objects.requireNonNull;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnBatch;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A cursor over consecutive ranges of a batch's rows. It bounds the scratch memory of a tree scorer. */
+final class RowTile {
+    private final int maxRowCount;
+    private final int firstCandidateFeatureIndex;
+
+    /** Per feature, the number of non-null values in the rows before this tile. */
+    private final int[] firstValueIndexes;
+
+    private @Nullable ColumnBatch batch;
+    private int firstRow;
+    private int rowCount;
+
+    /** Requires that {@code maxRowCount} is a multiple of 64. */
+    RowTile(Signature signature, int maxRowCount) {
+        this.maxRowCount = maxRowCount;
+        firstCandidateFeatureIndex = (int) signature.getFeatures().stream()
+                .filter(feature -> !feature.scope().isPerCandidate())
+                .count();
+        firstValueIndexes = new int[signature.getFeatures().size()];
+    }
+
+    /** Moves to the first tile of {@code newBatch}, which must have a row. */
+    void moveToFirst(ColumnBatch newBatch) {
+        if (firstRow > 0) {
+            Arrays.fill(firstValueIndexes, 0);
+        }
+        batch = newBatch;
+        firstRow = 0;
+        rowCount = Math.min(maxRowCount, newBatch.getRowCount());
+    }
+
+    /** Moves to the next tile, or returns false if this is the last. */
+    boolean moveToNext() {
+        int remainingRowCount = getBatch().getRowCount() - firstRow - rowCount;
+        if (remainingRowCount == 0) {
+            return false;
+        }
+        for (int featureIndex = firstCandidateFeatureIndex; featureIndex < firstValueIndexes.length; featureIndex++) {
+            for (int word = 0; word < getWordCount(); word++) {
+                firstValueIndexes[featureIndex] += Long.bitCount(getPresenceWord(featureIndex, word));
+            }
+        }
+        firstRow += rowCount;
+        rowCount = Math.min(maxRowCount, remainingRowCount);
+        return true;
+    }
+
+    MemorySegment getSegment() {
+        return getBatch().getSegment();
+    }
+
+    int getFirstRow() {
+        return firstRow;
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the number of longs in a bitset of this tile's rows. */
+    int getWordCount() {
+        return (rowCount + Long.SIZE - 1) >>> 6;
+    }
+
+    /** Returns the number of non-null values of a feature in the whole batch. */
+    int getValueCount(int featureIndex) {
+        return getBatch().getValueCount(featureIndex);
+    }
+
+    /** Whether a candidate or pair feature is null in any row of the whole batch. */
+    boolean hasNulls(int featureIndex) {
+        return getValueCount(featureIndex) < getBatch().getRowCount();
+    }
+
+    /** Returns 64 presence bits of a candidate or pair feature, where word 0 starts at this tile's first row. */
+    long getPresenceWord(int featureIndex, int word) {
+        return getBatch().getPresenceWord(featureIndex, (firstRow >>> 6) + word);
+    }
+
+    /** Returns the segment offset of one element of the first non-null value that this tile's rows see. */
+    long getElementOffset(int featureIndex, int elementIndex, int byteWidth) {
+        int index = elementIndex * getValueCount(featureIndex) + firstValueIndexes[featureIndex];
+        return getBatch().getValueOffset(featureIndex) + (long) index * byteWidth;
+    }
+
+    private ColumnBatch getBatch() {
+        return requireNonNull(batch);
+    }
+}

@@ -1,0 +1,214 @@
+package io.trimfan.model.vector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.PayloadBuilder;
+import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.snapshot.Projection;
+import io.trimfan.core.snapshot.Projector;
+import io.trimfan.core.testing.FeatureArbitraries;
+import io.trimfan.core.testing.FeatureProviders;
+import io.trimfan.core.testing.RandomRequest;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.model.LinearModel;
+import io.trimfan.model.Link;
+import io.trimfan.model.Model;
+import io.trimfan.model.ReferenceScorer;
+import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.tree.InputEncoding;
+import io.trimfan.model.tree.Precision;
+import io.trimfan.model.tree.TreeInput;
+import io.trimfan.model.tree.TreeNode;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+class CompiledModelTest implements FeatureProviders {
+    private static final Feature HALF = Feature.of("half", Scope.CANDIDATE, ValueType.FLOAT16);
+    private static final Signature HALF_SIGNATURE = Signature.of(List.of(HALF));
+    private static final LinearModel IDENTITY_MODEL = new LinearModel(
+            HALF_SIGNATURE, -0.0f, List.of(new LinearModel.Term(ImmutableDoubleArray.of(1), 0)), Link.IDENTITY);
+
+    /** A batch with the values that it was encoded from. */
+    private record Input(List<Map<String, FeatureValue>> rows, ColumnBatch batch) {
+        static Input of(Signature signature, List<Map<String, FeatureValue>> rows) {
+            return new Input(rows, PayloadBuilder.buildBatch(signature, rows));
+        }
+    }
+
+    @Property(tries = 200, seed = "1")
+    void trimmedAndUntrimmedScoresEqualReference(
+            @ForAll("catalogs") Catalog catalog,
+            @ForAll("rowCounts") int rowCount,
+            @ForAll("mixes") RandomRequest.Mix mix,
+            @ForAll long seed) {
+        RandomRequest request = new RandomRequest(catalog, rowCount, mix, seed);
+        Signature trimmed = FeatureArbitraries.selectSignature(catalog, 0.5, seed);
+        Projector projector = new Projector();
+
+        List<Input> inputs = Stream.of(trimmed, Signature.of(catalog.getFeatures()))
+                .map(payloadSignature -> {
+                    Projection projection = projector.project(request.getSnapshot(), payloadSignature);
+                    MemorySegment payload = Arena.ofAuto().allocate(projection.getPayloadSize());
+                    projection.writePayload(payload);
+                    ColumnBatch batch = new ColumnBatch(payloadSignature, trimmed);
+                    batch.wrap(payload, projection.getRowCount());
+                    return new Input(request.getScorableInputs(payloadSignature), batch);
+                })
+                .toList();
+
+        assertRandomModelsEqualReference(trimmed, inputs, seed);
+    }
+
+    @Property(tries = 40, seed = "2")
+    void scoresOfSeveralTilesEqualReference(
+            @ForAll("catalogs") Catalog catalog,
+            @ForAll("rowCounts") int extraRowCount,
+            @ForAll("mixes") RandomRequest.Mix mix,
+            @ForAll long seed) {
+        Signature signature = FeatureArbitraries.selectSignature(
+                catalog, 8.0 / catalog.getFeatures().size(), seed);
+        RandomValues values = new RandomValues(seed, mix.nullFraction());
+
+        List<Input> inputs = IntStream.of(1024 - extraRowCount, 2048 + extraRowCount, 1, 512 + extraRowCount)
+                .mapToObj(rowCount -> Input.of(signature, values.generateRows(signature, rowCount)))
+                .toList();
+
+        assertRandomModelsEqualReference(signature, inputs, seed);
+    }
+
+    @Property(tries = 500, seed = "3")
+    void scoresOfBoundaryValuesEqualReference(@ForAll("catalogs") Catalog catalog, @ForAll long seed) {
+        Feature feature = catalog.getFeatures()
+                .get(Math.floorMod(seed, catalog.getFeatures().size()));
+        Signature signature = Signature.of(List.of(feature));
+        BoundaryValues values = new BoundaryValues(seed);
+        List<Map<String, FeatureValue>> rows = Stream.generate(
+                        () -> Map.of(feature.name(), values.generateValue(feature)))
+                .limit(150)
+                .toList();
+
+        List<Input> inputs = feature.scope().isPerCandidate()
+                ? List.of(Input.of(signature, rows), Input.of(signature, rows.subList(0, 1)))
+                : rows.stream()
+                        .limit(20)
+                        .map(row -> Input.of(signature, Collections.nCopies(2, row)))
+                        .toList();
+
+        assertRandomModelsEqualReference(signature, inputs, seed);
+    }
+
+    @Property(seed = "4")
+    void bucketIndexEqualsFloorMod(@ForAll long id, @ForAll @IntRange(min = 1, max = 5000) int bucketCount) {
+        float[] weights = new float[bucketCount];
+        weights[Math.floorMod(id, bucketCount)] = 1;
+
+        assertThat(new BucketWeights(weights).getWeight(id)).isEqualTo(1);
+    }
+
+    @Example
+    void convertsEveryFiniteFloat16() {
+        List<Map<String, FeatureValue>> rows = IntStream.rangeClosed(Short.MIN_VALUE, Short.MAX_VALUE)
+                .filter(bits -> Float.isFinite(Float.float16ToFloat((short) bits)))
+                .mapToObj(bits -> Map.of(HALF.name(), FeatureValue.ofEncoded(HALF, 1, _ -> bits)))
+                .toList();
+
+        assertEqualsReference(
+                IDENTITY_MODEL, CompiledModel.compile(IDENTITY_MODEL), List.of(Input.of(HALF_SIGNATURE, rows)));
+    }
+
+    @Example
+    void scoresDeepestTreeAndTreeWithOneLeafPerRow() {
+        TreeNode chain = new TreeNode.Leaf(0);
+        for (int depth = 0; depth < TreeNode.MAX_DEPTH; depth++) {
+            chain = new TreeNode.NumericSplit(0, depth, false, chain, new TreeNode.Leaf(depth + 1));
+        }
+        TreeEnsemble ensemble = new TreeEnsemble(
+                HALF_SIGNATURE,
+                Precision.FLOAT32,
+                List.of(new TreeInput(0, 0, InputEncoding.Numeric.IDENTITY)),
+                0,
+                List.of(chain, createSearchTree(0, 2048)),
+                Link.IDENTITY);
+        List<Map<String, FeatureValue>> rows = IntStream.range(0, 2048)
+                .mapToObj(row -> Map.of(HALF.name(), FeatureValue.ofLongs(HALF, row)))
+                .toList();
+
+        for (TreeAlgorithm algorithm : TreeAlgorithm.values()) {
+            assertEqualsReference(
+                    ensemble, CompiledModel.compile(ensemble, algorithm), List.of(Input.of(HALF_SIGNATURE, rows)));
+        }
+    }
+
+    @Example
+    void refusesBatchOfAnotherSignatureAndShortScoreArray() {
+        BatchScorer scorer = CompiledModel.compile(IDENTITY_MODEL).createScorer();
+        Signature other = Signature.of(List.of(Feature.of("other", Scope.CANDIDATE, ValueType.FLOAT16)));
+        RandomValues values = new RandomValues(1, 0);
+        ColumnBatch otherBatch = PayloadBuilder.buildBatch(other, values.generateRows(other, 2));
+        ColumnBatch batch = PayloadBuilder.buildBatch(HALF_SIGNATURE, values.generateRows(HALF_SIGNATURE, 2));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> scorer.scoreBatch(otherBatch, new float[2]))
+                .withMessageContaining(other.toString());
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> scorer.scoreBatch(batch, new float[1]))
+                .withMessageContaining("length=1");
+    }
+
+    private static TreeNode createSearchTree(int from, int to) {
+        int middle = (from + to) / 2;
+        return to - from == 1
+                ? new TreeNode.Leaf(from)
+                : new TreeNode.NumericSplit(
+                        0, middle - 1, false, createSearchTree(from, middle), createSearchTree(middle, to));
+    }
+
+    private static void assertRandomModelsEqualReference(Signature signature, List<Input> inputs, long seed) {
+        RandomModels models = new RandomModels(signature, inputs.getFirst().rows(), seed);
+        TreeEnsemble ensemble = models.generateEnsemble(false);
+        for (Model model : List.of(models.generateLinearModel(), ensemble, models.generateEnsemble(true))) {
+            CompiledModel compiled = CompiledModel.compile(model);
+            assertEqualsReference(model, compiled, inputs);
+        }
+        for (TreeAlgorithm algorithm : TreeAlgorithm.values()) {
+            assertEqualsReference(ensemble, CompiledModel.compile(ensemble, algorithm), inputs);
+        }
+    }
+
+    /** Scores all inputs with one scorer, so that state left by a batch would corrupt the next. Compares bits. */
+    private static void assertEqualsReference(Model model, CompiledModel compiled, List<Input> inputs) {
+        BatchScorer scorer = compiled.createScorer();
+        for (Input input : inputs) {
+            // The extra element must stay unchanged.
+            float[] actual = new float[input.rows().size() + 1];
+            Arrays.fill(actual, Float.MIN_VALUE);
+            float[] expected = actual.clone();
+            for (int row = 0; row < input.rows().size(); row++) {
+                expected[row] = ReferenceScorer.scoreRow(model, input.rows().get(row));
+            }
+
+            scorer.scoreBatch(input.batch(), actual);
+
+            assertArrayEquals(expected, actual);
+        }
+    }
+}
