@@ -8,6 +8,8 @@ import picocli.CommandLine.Command;
         description = "Inspect, publish and deploy models.",
         subcommands = {
             // Offline
+            InspectCommand.class,
+            ScoreCommand.class,
 
             // With a cluster
 

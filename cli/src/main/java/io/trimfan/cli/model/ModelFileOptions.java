@@ -1,0 +1,26 @@
+package io.trimfan.cli.model;
+
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.model.importer.ModelImporter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The mixin of a command that reads a model and its catalog from files, without a cluster. */
+final class ModelFileOptions {
+    @Parameters(paramLabel = "FILE", description = "XGBoost JSON or UBJSON, LightGBM text, or linear JSON.")
+    private Path modelFile;
+
+    @Option(names = "--catalog", required = true, paramLabel = "FILE", description = "The feature definitions.")
+    private Path catalogFile;
+
+    byte[] readArtifact() throws IOException {
+        return ModelImporter.readArtifact(modelFile);
+    }
+
+    Catalog readCatalog() throws IOException {
+        return Catalog.parse(Files.readAllBytes(catalogFile));
+    }
+}

@@ -1,0 +1,81 @@
+package io.trimfan.model.importer;
+
+import static io.trimfan.model.importer.ImportAssertions.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trimfan.model.testing.ModelFixture;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ModelImporterTest {
+    @Test
+    void namesUnsupportedFileFormats() {
+        assertRefused("", "unknown format");
+        assertRefused("\200\4\225", "a Python pickle");
+        assertRefused("[{\"nodeid\":0}]", "XGBoost's dump_model()");
+        assertRefused("{\"name\":\"tree\",\"tree_info\":[]}", "LightGBM's dump_model()");
+        assertRefused("{\"terms\":[]}", "without the key 'format' or 'learner'");
+        assertRefused("{\"terms\":[", "invalid JSON");
+    }
+
+    @Test
+    void refusesUbjsonThatWouldExhaustMemoryOrStack() {
+        String prefix = "{i\1a";
+        assertRefused(prefix, "truncated");
+        assertRefused(prefix + "[$d#l\177\377\377\377", "length is 2147483647");
+        assertRefused(prefix + "[$Z#i\1}", "a type with a payload");
+        assertRefused(prefix + "[".repeat(100_000), "nesting depth exceeds");
+        assertRefused(prefix + "Z}Z", "data follows the document");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "public-data/xgb-multiclass",
+                "synthetic/lgb-refused-multiclass",
+                "synthetic/xgb2-refused-multi-quantile",
+                "synthetic/xgb3-refused-multi-quantile"
+            })
+    void refusesModelWithSeveralOutputs(String fixtureName) {
+        assertThatThrownBy(ModelFixture.of(fixtureName)::importModel).hasMessageContaining("outputs per row");
+    }
+
+    @Test
+    void refusesOversizedFile(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("model.json");
+        try (RandomAccessFile sparseFile = new RandomAccessFile(file.toFile(), "rw")) {
+            sparseFile.setLength(ModelImporter.MAX_ARTIFACT_BYTES + 1L);
+        }
+        assertThatThrownBy(() -> ModelImporter.readArtifact(file))
+                .hasMessageContaining("the limit is " + ModelImporter.MAX_ARTIFACT_BYTES);
+    }
+
+    @Test
+    void enforcesNodeAndCategoryLimits() {
+        EnsembleBuilder builder = new EnsembleBuilder();
+        IntStream.range(0, EnsembleBuilder.MAX_NODE_COUNT).forEach(node -> builder.visitNode(node, 0));
+        assertThatThrownBy(() -> builder.visitNode(EnsembleBuilder.MAX_NODE_COUNT, 0))
+                .hasMessageContaining("nodes");
+
+        assertThat(builder.collectCategories(IntStream.generate(() -> 1).limit(EnsembleBuilder.MAX_CATEGORY_COUNT)))
+                .containsExactly(1);
+        assertThatThrownBy(() -> builder.collectCategories(IntStream.of(1))).hasMessageContaining("categories");
+    }
+
+    @Test
+    void logfIsWithinOneUlp() {
+        new SplittableRandom(1).doubles(10_000, -3, 3).forEach(exponent -> {
+            float x = (float) Math.pow(2, exponent);
+            float expected = (float) StrictMath.log(x);
+            assertThat(GlibcMath.logf(x)).isBetween(Math.nextDown(expected), Math.nextUp(expected));
+        });
+    }
+}

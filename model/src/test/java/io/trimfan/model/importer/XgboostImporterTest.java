@@ -1,0 +1,86 @@
+package io.trimfan.model.importer;
+
+import static io.trimfan.model.importer.ImportAssertions.AGE;
+import static io.trimfan.model.importer.ImportAssertions.EMBEDDING;
+import static io.trimfan.model.importer.ImportAssertions.assertRefused;
+import static io.trimfan.model.importer.ImportAssertions.importText;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.model.Model;
+import io.trimfan.model.ReferenceScorer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class XgboostImporterTest {
+    private static final String MODEL = """
+            {"learner":{"attributes":{},"feature_names":["unread","age"],
+              "gradient_booster":{"name":"gbtree","model":{"iteration_indptr":[0,1],"trees":[
+                {"left_children":[1,-1,-1],"right_children":[2,-1,-1],"split_indices":[1,0,0],
+                 "split_conditions":[7.5,10,20],"default_left":[0,1,1],"split_type":[0,0,0]}]}},
+              "learner_model_param":{"base_score":"[0E0]","num_class":"0","num_feature":"2","num_target":"1"},
+              "objective":{"name":"rank:ndcg"}},
+             "version":[3,0,0]}""";
+
+    @Test
+    void unreadColumnNeedNotBeInCatalog() {
+        assertThat(importText(MODEL).getSignature().getFeatures()).containsExactly(AGE);
+    }
+
+    @Test
+    void exactNameTakesPrecedenceOverVectorElement() {
+        Feature scalar = Feature.of("embedding.1", Scope.USER, ValueType.BOOL);
+        byte[] artifact = MODEL.replace("\"age\"", "\"embedding.1\"").getBytes(UTF_8);
+        Model model = ModelImporter.importModel(artifact, Catalog.of(List.of(scalar, EMBEDDING)));
+        assertThat(model.getSignature().getFeatures()).containsExactly(scalar);
+    }
+
+    @Test
+    void roundsInt64ToFloat32Once() {
+        // Just above the midpoint of two float32 values. Rounding to float64 first gives the midpoint, and then 2^60.
+        long age = (1L << 60) + (1L << 36) + 1;
+        Model model = importText(MODEL.replace("7.5", Float.toString(Math.nextUp(0x1p60f))));
+        assertThat(ReferenceScorer.scoreRow(model, Map.of("age", FeatureValue.ofLongs(AGE, age))))
+                .isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "age"            | "height"                            | missing from the catalog: 'height'
+            "age"            | "tags"                              | 'tags' as a scalar, but it is an ID list
+            "age"            | "embedding"                         | 'embedding.0' to 'embedding.1'
+            "age"            | "embedding.2"                       | vector element 'embedding.2'
+            "age"            | "age.0"                             | feature 'age' is a scalar
+            "unread","age"   | ``                                  | missing from the catalog: 'f1'
+            "unread",        | ``                                  | feature_names has 1 values, expected 2
+            [3,0,0]          | [4,0,0]                             | version [4, 0, 0] is not supported
+            rank:ndcg        | rank:future                         | objective 'rank:future' is not supported
+            rank:ndcg        | binary:logistic                     | base_score is 0.0
+            gbtree           | gbfuture                            | booster 'gbfuture' is not supported
+            "num_class":"0"  | "num_class":"3"                     | 3 outputs per row
+            "num_target":"1" | "num_target":"2"                    | 2 outputs per row
+            [0E0]            | [0E0,1E0]                           | expected one number
+            "attributes":{}  | "attributes":{"best_iteration":"1"} | best_iteration is 1
+            "trees"          | "forest"                            | lacks the key 'trees'
+            "default_left"   | "default"                           | key 'default_left' is missing
+            [2,-1,-1]        | [0,-1,-1]                           | tree 0: node 0 is reachable by more than one path
+            [2,-1,-1]        | [3,-1,-1]                           | tree 0: node index is 3
+            [1,0,0]          | [2,0,0]                             | split_indices value is 2
+            [0,0,0]          | [1,0,0]                             | node 0 is missing from categories_nodes
+            7.5              | NaN                                 | threshold of node 0 is NaN
+            7.5              | null                                | key 'split_conditions' is missing or holds null
+            10,20            | 10,Infinity                         | leaf value is Infinity
+            10,20            | 10                                  | split_conditions has 2 values, expected 3
+            """)
+    void refusesInvalidModel(String original, String replacement, String expectedMessage) {
+        assertRefused(MODEL.replace(original, replacement), expectedMessage);
+    }
+}
