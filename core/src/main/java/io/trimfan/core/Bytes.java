@@ -80,6 +80,11 @@ public final class Bytes {
         return bitCount >= Long.SIZE ? -1L : (1L << bitCount) - 1;
     }
 
+    /** Returns the bits that {@code word << shift} discards, for a shift of 0 to 63. */
+    public static long getShiftedOut(long word, int shift) {
+        return (word >>> 1) >>> (Long.SIZE - 1 - shift);
+    }
+
     /** Returns how many of the first {@code bitCount} bits at {@code offset} are set. */
     public static int countBits(byte[] bytes, int offset, int bitCount) {
         int count = 0;

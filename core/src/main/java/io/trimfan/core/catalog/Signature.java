@@ -53,6 +53,10 @@ public final class Signature {
         return features;
     }
 
+    public List<Feature> getFeaturesExcept(Scope scope) {
+        return features.stream().filter(feature -> feature.scope() != scope).toList();
+    }
+
     /** Returns a new list of this signature's part of each group, in canonical order. */
     public List<FeatureGroup> getGroups() {
         return features.stream()

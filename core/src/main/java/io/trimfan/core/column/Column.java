@@ -15,10 +15,9 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 
 /**
- * The immutable, range-checked values of one feature for consecutive rows, already in payload format. As a {@link
- * ColumnSource} it has this one column, whatever the index.
+ * The immutable, range-checked values of one feature for consecutive rows, already in payload format.
  */
-public final class Column implements ColumnSource {
+public final class Column implements ColumnRun {
     private static final int[] NO_LISTS = {};
 
     /**
@@ -161,12 +160,12 @@ public final class Column implements ColumnSource {
     }
 
     @Override
-    public long getValueSize(int[] columns) {
+    public long getValueSize() {
         return values.length;
     }
 
     @Override
-    public void writeColumns(int[] columns, PayloadWriter writer) {
+    public void writeColumns(PayloadWriter writer) {
         if (feature.nullable()) {
             writer.appendPresence(presence, 0, rowCount);
         }

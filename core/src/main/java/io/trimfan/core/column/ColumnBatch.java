@@ -1,5 +1,6 @@
 package io.trimfan.core.column;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -62,13 +63,13 @@ public final class ColumnBatch {
         columnByFeature = modelSignature.getFeatures().stream()
                 .mapToInt(feature -> findColumn(payloadSignature, feature))
                 .toArray();
-        payloadPresence = PresenceCount.of(payloadSignature);
-        modelPresence = PresenceCount.of(modelSignature);
+        payloadPresence = PresenceCount.of(payloadSignature.getFeatures());
+        modelPresence = PresenceCount.of(modelSignature.getFeatures());
         flags = new byte[columns.size()];
         valueSizes = new int[columns.size()];
-        valueOffsets = new int[columns.size()];
+        valueOffsets = new int[columns.size() + 1];
         valueCounts = new int[columns.size()];
-        firstBits = new long[columns.size()];
+        firstBits = new long[columns.size() + 1];
         for (int column = 0; column < flags.length; column++) {
             Feature feature = columns.get(column);
             valueSizes[column] = feature.list() ? Integer.BYTES : feature.getValueSize();
@@ -99,8 +100,8 @@ public final class ColumnBatch {
         for (int column = 0; column < flags.length; column++) {
             int columnFlags = flags[column];
             int valueCount = countRows(columnFlags, newRowCount);
+            firstBits[column] = bit;
             if ((columnFlags & NULLABLE) != 0) {
-                firstBits[column] = bit;
                 bit += valueCount;
                 valueCount = countPresent(bit - valueCount, bit);
             }
@@ -123,6 +124,8 @@ public final class ColumnBatch {
         if (offset != size) {
             throw invalidArgument("payload of rowCount=%d has %d bytes, expected %d", newRowCount, size, offset);
         }
+        valueOffsets[flags.length] = size;
+        firstBits[flags.length] = bit;
         requiredBytes =
                 PayloadWriter.computeSize(modelPresence.countBits(newRowCount), size - unreadSize - presenceSize);
         segment = payload;
@@ -179,9 +182,7 @@ public final class ColumnBatch {
         if ((flags[column] & NULLABLE) == 0) {
             return mask;
         }
-        int index = (int) (firstBits[column] >>> 6) + wordIndex;
-        int shift = (int) (firstBits[column] & 63);
-        return mask & ((presenceWords[index] >>> shift) | ((presenceWords[index + 1] << 1) << (63 - shift)));
+        return mask & getPresenceBits(firstBits[column] + (long) wordIndex * Long.SIZE);
     }
 
     /** Returns a copy of the value that candidate {@code row} sees. It takes time linear in {@code row}. */
@@ -212,6 +213,32 @@ public final class ColumnBatch {
             values.put(feature.name(), getValue(values.size(), row));
         }
         return values;
+    }
+
+    /** Returns a view of columns {@code [fromColumn, toColumn)} of whichever payload is wrapped, for copying them. */
+    public ColumnRun selectColumns(int fromColumn, int toColumn) {
+        checkState(payloadSignature.equals(modelSignature), "the payload has columns that the model does not read");
+        return new ColumnRun() {
+            @Override
+            public long getValueSize() {
+                return (long) valueOffsets[toColumn] - valueOffsets[fromColumn];
+            }
+
+            @Override
+            public void writeColumns(PayloadWriter writer) {
+                for (long bit = firstBits[fromColumn]; bit < firstBits[toColumn]; bit += Integer.SIZE) {
+                    int bitCount = (int) Math.min(firstBits[toColumn] - bit, Integer.SIZE);
+                    writer.appendBits(getPresenceBits(bit) & Bytes.getLowMask(bitCount), bitCount);
+                }
+                writer.appendValues(segment.asSlice(valueOffsets[fromColumn], getValueSize()));
+            }
+        };
+    }
+
+    private long getPresenceBits(long firstBit) {
+        int index = (int) (firstBit >>> 6);
+        int shift = (int) (firstBit & 63);
+        return (presenceWords[index] >>> shift) | ((presenceWords[index + 1] << 1) << (63 - shift));
     }
 
     private FeatureValue readValue(Feature feature, int length, long offset, long stride) {

@@ -1,13 +1,24 @@
 package io.trimfan.core.column;
 
-/** Consecutive columns of a payload that come from one source. */
-@SuppressWarnings("ArrayRecordComponent") // The indexes are shared with a cached plan, and never compared.
-public record ColumnRun(ColumnSource source, int[] columns) {
-    public long getValueSize() {
-        return source.getValueSize(columns);
+/** A view of consecutive columns of a payload. */
+public interface ColumnRun {
+    /** Returns a view of the given columns of {@code source}, which follows later changes of their content. */
+    static ColumnRun of(ColumnSource source, int[] columns) {
+        return new ColumnRun() {
+            @Override
+            public long getValueSize() {
+                return source.getValueSize(columns);
+            }
+
+            @Override
+            public void writeColumns(PayloadWriter writer) {
+                source.writeColumns(columns, writer);
+            }
+        };
     }
 
-    public void writeColumns(PayloadWriter writer) {
-        source.writeColumns(columns, writer);
-    }
+    /** Returns the total size of the values, without presence bits. */
+    long getValueSize();
+
+    void writeColumns(PayloadWriter writer);
 }

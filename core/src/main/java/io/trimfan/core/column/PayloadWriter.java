@@ -15,18 +15,24 @@ public final class PayloadWriter {
     private int pendingBitCount;
 
     /** Starts a payload at offset 0 of {@code target}, which is native or backed by a byte array. */
-    public PayloadWriter(MemorySegment target, long presenceBitCount) {
+    PayloadWriter(MemorySegment target, long presenceBitCount) {
         payload = target.asByteBuffer().order(LITTLE_ENDIAN);
         valueOffset = computeSize(presenceBitCount, 0);
     }
 
     /** Returns the size of a payload, or refuses one that is too large. */
-    public static int computeSize(long presenceBitCount, long valueSize) {
+    static int computeSize(long presenceBitCount, long valueSize) {
         return Bytes.checkSize(Math.ceilDiv(presenceBitCount, Byte.SIZE) + valueSize);
     }
 
     public void appendValues(byte[] source, int offset, int size) {
         payload.put(valueOffset, source, offset, size);
+        valueOffset += size;
+    }
+
+    void appendValues(MemorySegment source) {
+        int size = (int) source.byteSize();
+        payload.put(valueOffset, source.asByteBuffer(), 0, size);
         valueOffset += size;
     }
 
@@ -42,7 +48,7 @@ public final class PayloadWriter {
         for (int index = 0; index < wordCount; index++) {
             long word = Bytes.getLong(source, offset + index * Long.BYTES);
             payload.putLong(targetOffset + index * Long.BYTES, carry | (word << shift));
-            carry = (word >>> 1) >>> (Long.SIZE - 1 - shift);
+            carry = Bytes.getShiftedOut(word, shift);
         }
         pendingBits = carry;
         presenceOffset += wordCount * Long.BYTES;
@@ -51,14 +57,14 @@ public final class PayloadWriter {
     }
 
     /** Writes the last presence bits. Call it once, after the last column. */
-    public void flushPresence() {
+    void flushPresence() {
         for (int bit = 0; bit < pendingBitCount; bit += Byte.SIZE) {
             payload.put(presenceOffset++, (byte) (pendingBits >>> bit));
         }
     }
 
     // Requires bitCount < 64, and no higher bit set in bits.
-    private void appendBits(long bits, int bitCount) {
+    void appendBits(long bits, int bitCount) {
         pendingBits |= bits << pendingBitCount;
         pendingBitCount += bitCount;
         if (pendingBitCount >= Long.SIZE) {

@@ -1,14 +1,12 @@
 package io.trimfan.core.column;
 
 import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Signature;
 import java.util.List;
 
 /** The numbers of a signature's nullable columns that have one row in all, and one row per candidate. */
 public record PresenceCount(int sharedColumnCount, int candidateColumnCount) {
-    public static PresenceCount of(Signature signature) {
-        List<Feature> nullable =
-                signature.getFeatures().stream().filter(Feature::nullable).toList();
+    public static PresenceCount of(List<Feature> features) {
+        List<Feature> nullable = features.stream().filter(Feature::nullable).toList();
         int perCandidate = (int) nullable.stream()
                 .filter(feature -> feature.scope().isPerCandidate())
                 .count();

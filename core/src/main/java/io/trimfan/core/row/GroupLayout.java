@@ -69,9 +69,10 @@ public final class GroupLayout {
     /** The inverse of {@link #presenceBits}; -1 for a padding bit. */
     final int[] featureByBit;
 
+    final int firstVariableBit;
     final int presenceSize;
     final int prefixSize;
-    private final int[] paddingBits;
+    final int[] paddingBits;
 
     private GroupLayout(FeatureGroup group) {
         this.group = group;
@@ -92,6 +93,7 @@ public final class GroupLayout {
             }
         }
         sparseSections = sparse.toArray(SparseSection[]::new);
+        firstVariableBit = bit;
         presenceSize = assignPresenceBits(variableFeatures, bit) / Byte.SIZE;
         featureByBit = createUnassigned(presenceSize * Byte.SIZE);
         for (int index : findFeatures(Feature::nullable)) {

@@ -2,6 +2,7 @@ package io.trimfan.core.snapshot;
 
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.column.Column;
 import io.trimfan.core.row.GroupLayout;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -62,6 +63,12 @@ final class FeatureRun {
             lastBinding = new Binding(layout, features);
         }
         return lastBinding;
+    }
+
+    /** Returns the values of a run that {@link #splitAtInline} made of an inline feature, or null for any other. */
+    @Nullable
+    Column findInlineColumn(InlineFeatures inline) {
+        return inline.findColumn(features.getFirst());
     }
 
     /** Splits this run so that each inline feature is a run by itself. */

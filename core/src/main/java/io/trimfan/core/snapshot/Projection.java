@@ -2,9 +2,12 @@ package io.trimfan.core.snapshot;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnRun;
-import io.trimfan.core.column.PayloadWriter;
+import io.trimfan.core.column.PayloadColumns;
+import io.trimfan.core.column.PresenceCount;
+import io.trimfan.core.row.PackedRows;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +26,7 @@ public final class Projection {
     private final List<Unscored> unscored;
     private final Selection selection;
 
-    private @Nullable List<ColumnRun> columnRuns;
-    private int payloadSize;
+    private @Nullable PayloadColumns payload;
 
     Projection(SnapshotIndex index, ProjectionPlan plan, BooleanSupplier isLatest) {
         this.index = index;
@@ -33,6 +35,10 @@ public final class Projection {
         runs = plan.splitAtInline(index.getSnapshot().inline());
         unscored = index.findUnscored(runs);
         selection = index.getSelection(unscored);
+    }
+
+    public FeatureSnapshot getSnapshot() {
+        return index.getSnapshot();
     }
 
     public Signature getSignature() {
@@ -55,8 +61,7 @@ public final class Projection {
 
     /** Returns the payload's size, which is 0 if it has no rows. Fails with {@code TOO_LARGE} above the limit. */
     public int getPayloadSize() {
-        loadColumns();
-        return payloadSize;
+        return getPayload().getSize();
     }
 
     /** Returns the size of the values and presence bits that the model reads. The payload holds nothing else. */
@@ -66,27 +71,52 @@ public final class Projection {
 
     /** Writes {@link #getPayloadSize} bytes at offset 0 of {@code target}, a native segment or one of a byte array. */
     public void writePayload(MemorySegment target) {
-        PayloadWriter writer = new PayloadWriter(target, plan.presenceCount().countBits(getRowCount()));
-        for (ColumnRun run : loadColumns()) {
-            run.writeColumns(writer);
-        }
-        writer.flushPresence();
+        getPayload().writeTo(target);
     }
 
-    private List<ColumnRun> loadColumns() {
-        checkState(isLatest.getAsBoolean(), "a later call of Projector.project has reused this projection's columns");
-        if (columnRuns == null) {
-            List<ColumnRun> loaded = new ArrayList<>(runs.size());
-            long valueSize = 0;
-            if (getRowCount() > 0) {
-                for (FeatureRun run : runs) {
-                    loaded.add(index.getColumns(run, selection));
-                    valueSize += loaded.getLast().getValueSize();
+    /** Returns the payload of the same rows without the features of scope candidate, which needs no transposition. */
+    public PayloadColumns getNonCandidatePayload() {
+        List<FeatureRun> otherRuns = new ArrayList<>(runs);
+        otherRuns.removeIf(run -> run.getScope() == Scope.CANDIDATE);
+        return loadColumns(otherRuns, plan.nonCandidatePresenceCount());
+    }
+
+    /**
+     * Returns the untrimmed rows of each candidate group that the signature reads, in canonical order. The list is empty
+     * if there are no rows, or if an inline value replaces one of the candidate features.
+     */
+    public List<PackedRows> getCandidateGroups() {
+        List<PackedRows> groups = new ArrayList<>();
+        for (FeatureRun run : runs) {
+            if (run.getScope() == Scope.CANDIDATE) {
+                if (getRowCount() == 0 || run.findInlineColumn(getSnapshot().inline()) != null) {
+                    return List.of();
                 }
+                groups.add(index.getGroupRows(run).selectRows(selection.candidateByRow, run));
             }
-            payloadSize = PayloadWriter.computeSize(plan.presenceCount().countBits(getRowCount()), valueSize);
-            columnRuns = loaded;
         }
-        return columnRuns;
+        return groups;
+    }
+
+    private PayloadColumns getPayload() {
+        checkLatest();
+        if (payload == null) {
+            payload = loadColumns(runs, plan.presenceCount());
+        }
+        return payload;
+    }
+
+    private PayloadColumns loadColumns(List<FeatureRun> featureRuns, PresenceCount presenceCount) {
+        checkLatest();
+        List<ColumnRun> columnRuns = new ArrayList<>(featureRuns.size());
+        if (getRowCount() > 0) {
+            featureRuns.forEach(run -> columnRuns.add(index.getColumns(run, selection)));
+        }
+        return new PayloadColumns(presenceCount.countBits(getRowCount()), columnRuns);
+    }
+
+    /** Fails if the projector has since been used for another projection. */
+    public void checkLatest() {
+        checkState(isLatest.getAsBoolean(), "a later call of Projector.project has reused this projection's columns");
     }
 }

@@ -38,7 +38,7 @@ final class SnapshotIndex {
         Absences absences = new Absences();
         for (FeatureRun run : runs) {
             Feature first = run.getFeatures().getFirst();
-            if (snapshot.inline().findColumn(first) != null) {
+            if (run.findInlineColumn(snapshot.inline()) != null) {
                 continue;
             }
             if (!run.getScope().isStored()) {
@@ -67,14 +67,14 @@ final class SnapshotIndex {
 
     /** Returns the columns of a run that is present for every candidate of the non-empty {@code selection}. */
     ColumnRun getColumns(FeatureRun run, Selection selection) {
-        Column inline = snapshot.inline().findColumn(run.getFeatures().getFirst());
+        Column inline = run.findInlineColumn(snapshot.inline());
         if (inline != null) {
-            return new ColumnRun(selection.selectRows(inline), FIRST_INDEX);
+            return selection.selectRows(inline);
         }
         boolean user = run.getScope() == Scope.USER;
         PackedRows rows = getGroupRows(run).selectRows(user ? FIRST_INDEX : selection.candidateByRow, run);
         FeatureRun.Binding binding = run.bindLayout(rows.layout());
-        return new ColumnRun(
+        return ColumnRun.of(
                 columnCache.getColumns(rows, user ? 0 : selection.index, binding.featureSet), binding.featureIndexes);
     }
 

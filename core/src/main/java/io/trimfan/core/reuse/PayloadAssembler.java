@@ -1,0 +1,84 @@
+package io.trimfan.core.reuse;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import io.trimfan.core.Bytes;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.ColumnRun;
+import io.trimfan.core.column.PayloadColumns;
+import io.trimfan.core.column.PresenceCount;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.GroupTransposer;
+import io.trimfan.core.row.PackedRows;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Joins one signature's plain columns and trimmed rows into its plain payload. Not thread-safe. */
+final class PayloadAssembler {
+    private final List<GroupLayout> layouts;
+    private final PresenceCount presenceCount;
+    private final ColumnBatch plainColumns;
+    private final List<GroupTransposer> transposers = new ArrayList<>();
+    private final List<ColumnRun> runs = new ArrayList<>();
+
+    private byte[][] arrays = new byte[0][];
+    private int[] groupOffsets = new int[0];
+
+    PayloadAssembler(Signature signature) {
+        layouts = ReuseFormat.createLayouts(signature);
+        if (layouts.isEmpty()) {
+            throw invalidArgument("a reuse payload requires candidate features, and signature %s has none", signature);
+        }
+        presenceCount = PresenceCount.of(signature.getFeatures());
+        List<Feature> plainFeatures = signature.getFeaturesExcept(Scope.CANDIDATE);
+        Signature plainSignature = Signature.of(plainFeatures);
+        plainColumns = new ColumnBatch(plainSignature, plainSignature);
+
+        int firstPairIndex = (int) plainFeatures.stream()
+                .filter(feature -> feature.scope() != Scope.PAIR)
+                .count();
+        runs.add(plainColumns.selectColumns(0, firstPairIndex));
+        for (GroupLayout layout : layouts) {
+            BitSet allFeatures = new BitSet();
+            allFeatures.set(0, layout.getFeatures().size());
+            transposers.add(new GroupTransposer(layout, allFeatures));
+            runs.add(ColumnRun.of(transposers.getLast(), allFeatures.stream().toArray()));
+        }
+        runs.add(plainColumns.selectColumns(firstPairIndex, plainFeatures.size()));
+    }
+
+    List<GroupLayout> getLayouts() {
+        return layouts;
+    }
+
+    /** Validates the user, context and pair columns of the next payload. */
+    void wrapPlainColumns(MemorySegment payload, int rowCount) {
+        plainColumns.wrap(payload, rowCount);
+    }
+
+    /** Transposes {@code rows}, all of which are available. It advances their offsets to their ends. */
+    @SuppressWarnings("ReferenceEquality") // Detects that the batch has replaced its array with a larger one.
+    PayloadColumns assembleColumns(RowBatch rows) {
+        if (arrays.length < rows.rowCount || arrays[0] != rows.bytes) {
+            arrays = new byte[rows.rowCount][];
+            groupOffsets = new int[rows.rowCount];
+            Arrays.fill(arrays, rows.bytes);
+        }
+        for (int group = 0; group < layouts.size(); group++) {
+            for (int row = 0; row < rows.rowCount; row++) {
+                groupOffsets[row] = rows.offsets[row] + Integer.BYTES;
+                rows.offsets[row] = groupOffsets[row] + Bytes.getInt(rows.bytes, rows.offsets[row]);
+            }
+            transposers
+                    .get(group)
+                    .transposeRows(new PackedRows(layouts.get(group), arrays, groupOffsets, rows.rowCount));
+        }
+        return new PayloadColumns(presenceCount.countBits(rows.rowCount), runs);
+    }
+}

@@ -1,0 +1,117 @@
+package io.trimfan.core.reuse;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.trimfan.core.Bytes;
+import io.trimfan.core.LruCache;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.PayloadColumns;
+import io.trimfan.core.row.GroupLayout;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+
+/** The leaf's side of row reuse: turns a reuse payload into the plain one. Use one per thread, with a shared cache. */
+public final class ReuseDecoder {
+    private static final int MAX_SIGNATURE_COUNT = 4;
+
+    public sealed interface Result {}
+
+    /** The plain payload in native memory, valid until the decoder's next call. */
+    public record Assembled(MemorySegment payload, int reusedRowCount) implements Result {}
+
+    /** The rows that are neither inline nor cached. A payload that adds them to its inline rows nearly always succeeds. */
+    public record MissingRows(BitSet rows) implements Result {}
+
+    private final RowCache cache;
+    private final LruCache<Signature, PayloadAssembler> assemblers =
+            new LruCache<>(MAX_SIGNATURE_COUNT, PayloadAssembler::new);
+    private final RowBatch rows = new RowBatch();
+    private MemorySegment output = MemorySegment.NULL;
+    private int meanRowSize;
+
+    public ReuseDecoder(RowCache cache) {
+        this.cache = cache;
+    }
+
+    /**
+     * Caches the inline rows of {@code payload} and looks up the others.
+     *
+     * @throws io.trimfan.core.TrimfanException if the payload is malformed, in which case nothing is cached
+     */
+    public Result decodePayload(Signature signature, MemorySegment payload, int rowCount) {
+        PayloadAssembler assembler = assemblers.getValue(signature);
+        int inlineRowCount = readPayload(assembler, payload, rowCount);
+        cache.exchangeRows(signature.getId(), rows, meanRowSize);
+        BitSet missingRows = new BitSet(0);
+        for (int row = 0; row < rowCount; row++) {
+            if (!rows.isAvailable(row)) {
+                missingRows.set(row);
+            }
+        }
+        if (!missingRows.isEmpty()) {
+            return new MissingRows(missingRows);
+        }
+        meanRowSize = rows.end / rowCount;
+        PayloadColumns columns = assembler.assembleColumns(rows);
+        if (output.byteSize() < columns.getSize()) {
+            output = Arena.ofAuto().allocate(columns.getSize() + output.byteSize() / 4);
+        }
+        columns.writeTo(output);
+        return new Assembled(output.asSlice(0, columns.getSize()), rowCount - inlineRowCount);
+    }
+
+    /** Validates the whole payload, loads its keys and inline rows, and returns the number of inline rows. */
+    private int readPayload(PayloadAssembler assembler, MemorySegment payload, int rowCount) {
+        if (rowCount < 1 || rowCount > ColumnBatch.MAX_ROW_COUNT) {
+            throw invalidArgument(
+                    "reuse payload has rowCount=%d, expected 1 to %d", rowCount, ColumnBatch.MAX_ROW_COUNT);
+        }
+        int size = Bytes.checkSize(payload.byteSize());
+        ByteBuffer buffer = payload.asByteBuffer().order(LITTLE_ENDIAN);
+        int bitSetSize = ReuseFormat.getBitSetSize(rowCount);
+        int variableSize = size - Integer.BYTES - rowCount * ReuseFormat.KEY_SIZE - bitSetSize;
+        if (variableSize < 0 || Integer.toUnsignedLong(buffer.getInt(0)) > variableSize) {
+            throw invalidArgument("reuse payload of %d bytes ends before its %d keys and bits", size, rowCount);
+        }
+        int plainSize = buffer.getInt(0);
+        assembler.wrapPlainColumns(payload.asSlice(Integer.BYTES, plainSize), rowCount);
+
+        int inlineSize = variableSize - plainSize;
+        byte[] bits = new byte[bitSetSize];
+        rows.reset(rowCount);
+        rows.reserveBytes(inlineSize);
+        buffer.position(Integer.BYTES + plainSize)
+                .get(rows.keys, 0, rows.getKeySize())
+                .get(bits)
+                .get(rows.bytes, 0, inlineSize);
+        BitSet inlineRows = BitSet.valueOf(bits);
+        if (inlineRows.length() > rowCount) {
+            throw invalidArgument("reuse payload of rowCount=%d has inline row %d", rowCount, inlineRows.length() - 1);
+        }
+        for (int row = inlineRows.nextSetBit(0); row >= 0; row = inlineRows.nextSetBit(row + 1)) {
+            rows.commitRow(row, findRowEnd(assembler.getLayouts(), inlineSize) - rows.end);
+        }
+        if (rows.end != inlineSize) {
+            throw invalidArgument("reuse payload has %d bytes after its last inline row", inlineSize - rows.end);
+        }
+        return inlineRows.cardinality();
+    }
+
+    private int findRowEnd(List<GroupLayout> layouts, int limit) {
+        int end = rows.end;
+        for (GroupLayout layout : layouts) {
+            int offset = end + Integer.BYTES;
+            int size = offset <= limit ? Bytes.getInt(rows.bytes, end) : -1;
+            if (size > limit - offset || !layout.isWellFormed(rows.bytes, offset, size)) {
+                throw invalidArgument("reuse payload has a malformed inline row of %s", layout);
+            }
+            end = offset + size;
+        }
+        return end;
+    }
+}

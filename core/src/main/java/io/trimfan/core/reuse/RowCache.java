@@ -1,0 +1,77 @@
+package io.trimfan.core.reuse;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import io.trimfan.core.LruCache;
+import io.trimfan.core.catalog.SignatureId;
+import java.lang.foreign.Arena;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leaf's bounded off-heap cache of trimmed candidate rows, shared by all roots and threads. A hit requires an equal
+ * signature, entity ID and revision, never only an equal hash, so no entry needs invalidation. The first reuse payload
+ * commits a sixteenth of the capacity for the index; the rest is committed as it fills.
+ */
+public final class RowCache implements AutoCloseable {
+    public static final long MIN_CAPACITY = 16 << 10;
+    public static final long MAX_CAPACITY = 16L << 30;
+
+    /**
+     * A row that is cached or used stays until the CLOCK hand has advanced this far, which lets a root predict the
+     * content. It is one revolution less the resolution of {@link Statistics#revolutionCount}.
+     */
+    public static final double RETENTION_REVOLUTIONS = 0.9;
+
+    private static final int MAX_SIGNATURE_COUNT = 256;
+
+    /** The state after the latest payload. {@code revolutionCount} is the position of the CLOCK hand. */
+    public record Statistics(int rowCount, long committedBytes, double revolutionCount) {}
+
+    private final long capacity;
+    private final Arena arena = Arena.ofShared();
+    private volatile Statistics statistics = new Statistics(0, 0, 0);
+
+    // The lock guards the fields below. A tag stands for a signature ID in entries, and is never reassigned.
+    private final StampedLock lock = new StampedLock();
+    private int lastTag;
+    private final LruCache<SignatureId, Integer> tags = new LruCache<>(MAX_SIGNATURE_COUNT, _ -> ++lastTag);
+    private @Nullable RowRing ring;
+
+    /** Creates a cache that uses at most {@code capacity} bytes, including its index. */
+    public RowCache(long capacity) {
+        if (capacity < MIN_CAPACITY || capacity > MAX_CAPACITY) {
+            throw invalidArgument(
+                    "row cache capacity is %d bytes, expected %d to %d", capacity, MIN_CAPACITY, MAX_CAPACITY);
+        }
+        this.capacity = capacity;
+    }
+
+    public Statistics getStatistics() {
+        return statistics;
+    }
+
+    /** Caches the rows that {@code batch} has, then copies into it the cached rows that it lacks. */
+    void exchangeRows(SignatureId signatureId, RowBatch batch, int expectedRowSize) {
+        long stamp = lock.writeLock();
+        try {
+            if (ring == null) {
+                ring = new RowRing(arena, capacity);
+            }
+            int tag = tags.getValue(signatureId);
+            ring.prefetchSlots(tag, batch);
+            ring.insertRows(tag, batch);
+            statistics = new Statistics(ring.getRowCount(), ring.getCommittedBytes(), ring.getRevolutionCount());
+            stamp = lock.tryConvertToReadLock(stamp); // Always succeeds for the holder of the write lock.
+            ring.copyRows(tag, batch, expectedRowSize);
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+
+    /** Frees the memory. A decoder that still uses this cache fails with {@link IllegalStateException}. */
+    @Override
+    public void close() {
+        arena.close();
+    }
+}
