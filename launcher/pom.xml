@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.trimfan</groupId>
-      <artifactId>trimfan-core</artifactId>
+      <artifactId>trimfan-registry</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -3,6 +3,7 @@ package io.trimfan.cli;
 import io.trimfan.cli.catalog.CatalogCommand;
 import io.trimfan.cli.model.ModelCommand;
 import io.trimfan.cli.registry.RegistryCommand;
+import io.trimfan.cli.cluster.ClusterCommand;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,7 @@ public final class Main {
     /** In the order that {@code --help} lists them. */
     private static final Class<?>[] SUBCOMMANDS = {
         // Local clusters
+        ClusterCommand.class,
 
         // Features
         CatalogCommand.class,

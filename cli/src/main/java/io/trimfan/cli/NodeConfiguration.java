@@ -35,6 +35,8 @@ final class NodeConfiguration implements IDefaultValueProvider {
 
     static void install(CommandLine command) {
         NodeConfiguration configuration = new NodeConfiguration();
+        // The last occurrence wins, so arguments that a launcher passes through override its own.
+        command.setOverwrittenOptionsAllowed(true);
         command.addMixin("configuration", configuration).getCommandSpec().defaultValueProvider(configuration);
     }
 

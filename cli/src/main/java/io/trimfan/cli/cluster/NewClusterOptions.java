@@ -1,0 +1,99 @@
+package io.trimfan.cli.cluster;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.launcher.ClusterSpec;
+import io.trimfan.launcher.ClusterSpec.Security;
+import io.trimfan.launcher.NodeRole;
+import io.trimfan.launcher.StoreSpec;
+import io.trimfan.store.FeatureStore;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code cluster start} that describe a new cluster. */
+final class NewClusterOptions {
+    private static final String SQLITE_PREFIX = "sqlite:";
+
+    @Option(names = "--partitions", required = true, paramLabel = "N", description = "Partitions, named p0, p1, ...")
+    private int partitionCount;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Leaves per partition. Default: 2.")
+    private int replicaCount = 2;
+
+    @Option(names = "--roots", paramLabel = "N", description = "Roots. Default: 1.")
+    private int rootCount = 1;
+
+    @Option(
+            names = "--feature-store",
+            paramLabel = "URI",
+            description = "'sqlite' for a file in D (the default), 'valkey' or 'redis' to start the server on PATH,"
+                    + " or the URI of an existing store.")
+    private String featureStore = "sqlite";
+
+    @Option(names = "--shards", paramLabel = "N", description = "Valkey or Redis servers to start. Default: 1.")
+    private int shardCount = 1;
+
+    @Option(names = "--cache-megabytes", paramLabel = "N", description = "Feature cache of each root. Default: 256.")
+    private int cacheMegabytes = 256;
+
+    @Option(
+            names = "--security",
+            paramLabel = "none|tokens|tls",
+            description = "Generate and require tokens, or tokens and TLS. Default: none.")
+    private Security security = Security.NONE;
+
+    @Option(names = "--trimming", paramLabel = "on|off", description = "See 'trimfan root --help'.")
+    private @Nullable String trimming;
+
+    @Option(names = "--row-reuse", paramLabel = "on|off|auto", description = "See 'trimfan root --help'.")
+    private @Nullable String rowReuse;
+
+    @Option(names = "--root-option", paramLabel = "NAME=VALUE", description = "Pass --NAME=VALUE to every root.")
+    private String[] rootOptions = {};
+
+    @Option(names = "--leaf-option", paramLabel = "NAME=VALUE", description = "Pass --NAME=VALUE to every leaf.")
+    private String[] leafOptions = {};
+
+    ClusterSpec toSpec(Path directory) {
+        ClusterSpec.Builder spec = ClusterSpec.builder(directory, partitionCount)
+                .replicaCount(replicaCount)
+                .rootCount(rootCount)
+                .featureStore(toStoreSpec())
+                .cacheMegabytes(cacheMegabytes)
+                .security(security)
+                .detached(true);
+        if (trimming != null) {
+            spec.addArguments(NodeRole.ROOT, "--trimming=" + trimming);
+        }
+        if (rowReuse != null) {
+            spec.addArguments(NodeRole.ROOT, "--row-reuse=" + rowReuse);
+        }
+        for (String option : rootOptions) {
+            spec.addArguments(NodeRole.ROOT, "--" + option);
+        }
+        for (String option : leafOptions) {
+            spec.addArguments(NodeRole.LEAF, "--" + option);
+        }
+        return spec.build();
+    }
+
+    private StoreSpec toStoreSpec() {
+        if (featureStore.equals("valkey") || featureStore.equals("redis")) {
+            return new StoreSpec.Valkey(shardCount);
+        }
+        if (shardCount != 1) {
+            throw TrimfanException.invalidArgument("--shards=%d requires --feature-store valkey", shardCount);
+        }
+        if (featureStore.equals("sqlite")) {
+            return new StoreSpec.Sqlite();
+        }
+        // Refuses an unreachable store, and a URI with a password, before the URI is written anywhere.
+        FeatureStore.open(featureStore).close();
+        return new StoreSpec.External(
+                featureStore.startsWith(SQLITE_PREFIX)
+                        ? SQLITE_PREFIX
+                                + Path.of(featureStore.substring(SQLITE_PREFIX.length()))
+                                        .toAbsolutePath()
+                        : featureStore);
+    }
+}

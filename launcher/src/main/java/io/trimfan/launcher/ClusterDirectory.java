@@ -1,0 +1,102 @@
+package io.trimfan.launcher;
+
+import com.google.common.io.MoreFiles;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+
+/** The files of a local cluster: {@code cluster.yaml}, {@code logs/}, and {@code state/}, which only its owner reads. */
+record ClusterDirectory(Path path) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** What a later command needs to find or restart the nodes. Written once. */
+    record Manifest(int formatVersion, ClusterSpec spec, List<Node> nodes) {
+        Manifest {
+            if (formatVersion != FORMAT_VERSION) {
+                throw TrimfanException.invalidArgument(
+                        "format_version is %d, expected %d", formatVersion, FORMAT_VERSION);
+            }
+        }
+    }
+
+    /** Creates the subdirectories. Of several launchers that do this at once, one succeeds. */
+    void createLayout() {
+        try {
+            Files.createDirectories(path.resolve("logs"));
+            Files.createDirectory(
+                    getStateDirectory(),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        } catch (FileAlreadyExistsException e) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION, "cannot create a cluster in %s: %s already exists", path, e.getFile());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    boolean hasManifest() {
+        return Files.exists(getManifestFile());
+    }
+
+    void writeManifest(ClusterSpec spec, List<Node> nodes) {
+        YamlFiles.write(getManifestFile(), new Manifest(FORMAT_VERSION, spec, nodes));
+    }
+
+    Manifest readManifest() {
+        if (!hasManifest()) {
+            throw new TrimfanException(
+                    Code.NOT_FOUND,
+                    "%s holds no cluster; create one with: trimfan cluster start --directory %s --partitions N",
+                    path,
+                    path);
+        }
+        return YamlFiles.read(getManifestFile(), Manifest.class);
+    }
+
+    /** Deletes the files of a cluster whose first start failed, except the logs. */
+    void deleteLayout() {
+        try {
+            MoreFiles.deleteRecursively(getStateDirectory());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Path getClusterFile() {
+        return path.resolve("cluster.yaml");
+    }
+
+    Path getSqliteFile() {
+        return getStateDirectory().resolve("features.db");
+    }
+
+    Path getSecretsDirectory() {
+        return getStateDirectory().resolve("secrets");
+    }
+
+    Path getDataDirectory(String nodeId) {
+        return getStateDirectory().resolve(nodeId);
+    }
+
+    Path getLogFile(String nodeId) {
+        return path.resolve("logs", nodeId + ".log");
+    }
+
+    Path getPidFile(String nodeId) {
+        return getStateDirectory().resolve(nodeId + ".pid");
+    }
+
+    private Path getManifestFile() {
+        return getStateDirectory().resolve("nodes.yaml");
+    }
+
+    private Path getStateDirectory() {
+        return path.resolve("state");
+    }
+}

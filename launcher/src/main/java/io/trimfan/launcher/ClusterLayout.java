@@ -1,0 +1,69 @@
+package io.trimfan.launcher;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.net.HostAndPort;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's nodes, and the addresses at which they reach each other. */
+record ClusterLayout(ClusterSpec spec, List<Node> nodes, Set<ProxiedLink> proxiedLinks) {
+    static ClusterLayout allocate(ClusterSpec spec, Set<ProxiedLink> proxiedLinks, PortAllocator ports) {
+        List<Node> nodes = new ArrayList<>();
+        for (NodeRole role : List.of(NodeRole.REGISTRY, NodeRole.FEATURE_STORE, NodeRole.ROOT)) {
+            spec.listNodeIds(role).forEach(id -> nodes.add(allocateNode(id, role, null, ports)));
+        }
+        for (String partition : spec.listPartitions()) {
+            spec.listLeafIds(partition).forEach(id -> nodes.add(allocateNode(id, NodeRole.LEAF, partition, ports)));
+        }
+        return new ClusterLayout(spec, List.copyOf(nodes), Set.copyOf(proxiedLinks));
+    }
+
+    private static Node allocateNode(String id, NodeRole role, @Nullable String partition, PortAllocator ports) {
+        int portCount = switch (role) {
+            case ROOT -> 1;
+            case LEAF, FEATURE_STORE -> 2;
+            case REGISTRY -> 4;
+        };
+        return new Node(
+                id,
+                role,
+                partition,
+                Stream.generate(ports::allocatePort).limit(portCount).toList());
+    }
+
+    ClusterDirectory getDirectory() {
+        return new ClusterDirectory(spec.directory());
+    }
+
+    ClusterSecrets getSecrets() {
+        return new ClusterSecrets(getDirectory().getSecretsDirectory(), spec.security());
+    }
+
+    List<Node> getNodes(NodeRole role) {
+        return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    /** Returns the host at which {@code clientId} reaches a server that does not advertise an address. */
+    String getHost(String clientId, Node server) {
+        return proxiedLinks.contains(new ProxiedLink(clientId, server.id())) ? ProxiedLink.PROXY_HOST : Node.HOST;
+    }
+
+    /** Returns {@code HOST:PORT,...} of every node of {@code serverRole}, as {@code clientId} reaches it. */
+    String joinAddresses(String clientId, NodeRole serverRole) {
+        return getNodes(serverRole).stream()
+                .map(server ->
+                        getHost(clientId, server) + ":" + server.address().getPort())
+                .collect(joining(","));
+    }
+
+    HostAndPort getAdvertisedAddress(Node server) {
+        boolean proxied = proxiedLinks.stream().anyMatch(link -> link.serverId().equals(server.id()));
+        return proxied
+                ? HostAndPort.fromParts(ProxiedLink.PROXY_HOST, server.address().getPort())
+                : server.address();
+    }
+}

@@ -1,0 +1,186 @@
+package io.trimfan.launcher;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.TrimfanException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * What a local cluster consists of.
+ *
+ * @param arguments further command-line arguments by role, which override the launcher's
+ * @param javaOptions further JVM options by role, which override the launcher's
+ * @param detached whether the nodes may outlive this JVM; if not, the kernel kills them when it dies
+ */
+public record ClusterSpec(
+        Path directory,
+        int partitionCount,
+        int replicaCount,
+        int rootCount,
+        StoreSpec featureStore,
+        int cacheMegabytes,
+        Security security,
+        Map<NodeRole, List<String>> arguments,
+        Map<NodeRole, List<String>> javaOptions,
+        boolean detached) {
+    private static final int REGISTRY_MEMBER_COUNT = 3;
+    private static final int MAX_NODE_COUNT = 2000;
+
+    /** How the links are protected. The launcher generates the tokens and a self-signed certificate. */
+    public enum Security {
+        NONE,
+        TOKENS,
+        /** Tokens and TLS. */
+        TLS
+    }
+
+    public ClusterSpec {
+        directory = directory.toAbsolutePath().normalize();
+        checkCount("partition", partitionCount);
+        checkCount("replica", replicaCount);
+        checkCount("leaf", partitionCount * replicaCount);
+        checkCount("root", rootCount);
+        if (cacheMegabytes < 0) {
+            throw TrimfanException.invalidArgument("the cache size is %d MB, expected at least 0", cacheMegabytes);
+        }
+        arguments = Map.copyOf(arguments);
+        javaOptions = Map.copyOf(javaOptions);
+    }
+
+    public static Builder builder(Path directory, int partitionCount) {
+        return new Builder(directory, partitionCount);
+    }
+
+    public List<String> listPartitions() {
+        return generateNames("p", 0, partitionCount);
+    }
+
+    public List<String> listLeafIds(String partition) {
+        return generateNames(partition + "-", 0, replicaCount);
+    }
+
+    public List<String> listNodeIds(NodeRole role) {
+        return switch (role) {
+            case REGISTRY -> generateNames("registry-", 1, REGISTRY_MEMBER_COUNT);
+            case FEATURE_STORE ->
+                generateNames("store-", 0, featureStore instanceof StoreSpec.Valkey(int shardCount) ? shardCount : 0);
+            case LEAF ->
+                listPartitions().stream()
+                        .flatMap(partition -> listLeafIds(partition).stream())
+                        .toList();
+            case ROOT -> generateNames("r", 0, rootCount);
+        };
+    }
+
+    /** Returns the specification of the same cluster, found later in {@code currentDirectory} by another process. */
+    ClusterSpec toReopened(Path currentDirectory) {
+        return new ClusterSpec(
+                currentDirectory,
+                partitionCount,
+                replicaCount,
+                rootCount,
+                featureStore,
+                cacheMegabytes,
+                security,
+                arguments,
+                javaOptions,
+                true);
+    }
+
+    private static List<String> generateNames(String prefix, int firstIndex, int count) {
+        return IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> prefix + index)
+                .toList();
+    }
+
+    static void checkCount(String name, int count) {
+        if (count < 1 || count > MAX_NODE_COUNT) {
+            throw TrimfanException.invalidArgument("the %s count is %d, expected 1 to %d", name, count, MAX_NODE_COUNT);
+        }
+    }
+
+    /** Starts from two replicas, one root with a 256 MB cache, SQLite and no credentials. */
+    public static final class Builder {
+        private final Path directory;
+        private final int partitionCount;
+        private final Map<NodeRole, List<String>> arguments = new EnumMap<>(NodeRole.class);
+        private final Map<NodeRole, List<String>> javaOptions = new EnumMap<>(NodeRole.class);
+        private int replicaCount = 2;
+        private int rootCount = 1;
+        private StoreSpec featureStore = new StoreSpec.Sqlite();
+        private int cacheMegabytes = 256;
+        private Security security = Security.NONE;
+        private boolean detached;
+
+        private Builder(Path directory, int partitionCount) {
+            this.directory = directory;
+            this.partitionCount = partitionCount;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder replicaCount(int replicaCount) {
+            this.replicaCount = replicaCount;
+            return this;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder rootCount(int rootCount) {
+            this.rootCount = rootCount;
+            return this;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder featureStore(StoreSpec featureStore) {
+            this.featureStore = featureStore;
+            return this;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder cacheMegabytes(int cacheMegabytes) {
+            this.cacheMegabytes = cacheMegabytes;
+            return this;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder security(Security security) {
+            this.security = security;
+            return this;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder detached(boolean detached) {
+            this.detached = detached;
+            return this;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder addArguments(NodeRole role, String... values) {
+            arguments.computeIfAbsent(role, _ -> new ArrayList<>()).addAll(List.of(values));
+            return this;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder addJavaOptions(NodeRole role, String... values) {
+            javaOptions.computeIfAbsent(role, _ -> new ArrayList<>()).addAll(List.of(values));
+            return this;
+        }
+
+        public ClusterSpec build() {
+            return new ClusterSpec(
+                    directory,
+                    partitionCount,
+                    replicaCount,
+                    rootCount,
+                    featureStore,
+                    cacheMegabytes,
+                    security,
+                    arguments,
+                    javaOptions,
+                    detached);
+        }
+    }
+}

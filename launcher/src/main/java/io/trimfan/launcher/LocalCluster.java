@@ -1,0 +1,327 @@
+package io.trimfan.launcher;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.launcher.ClusterDirectory.Manifest;
+import io.trimfan.launcher.ClusterSpec.Security;
+import io.trimfan.node.TlsFiles;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.TopologyAdmin;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The processes of a cluster on this machine. Thread-safe.
+ *
+ * <p>A cluster that this JVM starts is killed by {@link #close} and when the JVM exits, unless {@link #detach} was
+ * called first.
+ */
+public final class LocalCluster implements AutoCloseable {
+    /** More JVMs than this would only slow each other's start-up, until their connection attempts time out. */
+    private static final int MAX_CONCURRENT_STARTS = 4 + Runtime.getRuntime().availableProcessors();
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ClusterLayout layout;
+    private final ClusterDirectory directory;
+    private final PortAllocator reservedPorts;
+    private final ValkeyServers valkey;
+    private final NodeCommands commands;
+    private final Map<String, NodeProcess> processes;
+    private final Supplier<HttpClient> httpClient = Suppliers.memoize(this::createHttpClient);
+    private final Thread shutdownHook = new Thread(this::killAllNodes, "cluster-shutdown");
+    private volatile boolean isNew;
+    private volatile boolean isOwned;
+    private volatile boolean isClosed;
+
+    private LocalCluster(ClusterLayout layout, PortAllocator reservedPorts, boolean isNew) {
+        this.layout = layout;
+        this.directory = layout.getDirectory();
+        this.reservedPorts = reservedPorts;
+        this.valkey = new ValkeyServers(layout);
+        this.commands = new NodeCommands(layout, valkey);
+        this.processes = Map.copyOf(Maps.transformValues(
+                Maps.uniqueIndex(layout.nodes(), Node::id), node -> new NodeProcess(node, directory)));
+        this.isNew = isNew;
+    }
+
+    /** Creates a cluster and returns once every node is ready. */
+    public static LocalCluster start(ClusterSpec spec) {
+        LocalCluster cluster = create(spec, Set.of());
+        cluster.startAllNodes();
+        return cluster;
+    }
+
+    /** Assigns ports and writes the cluster's directory, but starts no node. */
+    public static LocalCluster create(ClusterSpec spec, Set<ProxiedLink> proxiedLinks) {
+        PortAllocator ports = new PortAllocator();
+        try {
+            ClusterLayout layout = ClusterLayout.allocate(spec, proxiedLinks, ports);
+            layout.getDirectory().createLayout();
+            layout.getSecrets().generateFiles(spec.listNodeIds(NodeRole.REGISTRY));
+            layout.getDirectory().writeManifest(spec, layout.nodes());
+            return new LocalCluster(layout, ports, true);
+        } catch (RuntimeException e) {
+            ports.close();
+            throw e;
+        }
+    }
+
+    /** Opens the cluster in {@code directory}, running or not. The nodes that it starts are detached. */
+    public static LocalCluster open(Path directory) {
+        Manifest manifest = new ClusterDirectory(directory).readManifest();
+        ClusterLayout layout = new ClusterLayout(manifest.spec().toReopened(directory), manifest.nodes(), Set.of());
+        return new LocalCluster(layout, new PortAllocator(), false);
+    }
+
+    public static boolean existsIn(Path directory) {
+        return new ClusterDirectory(directory).hasManifest();
+    }
+
+    /**
+     * Starts the nodes that are not running, and returns once all are ready. A failure kills them, unless part of the
+     * cluster was already running. A failed first start also frees the directory for another attempt.
+     */
+    public void startAllNodes() {
+        if (!isOwned && processes.values().stream().noneMatch(NodeProcess::isRunning)) {
+            isOwned = true;
+            Runtime.getRuntime().addShutdownHook(shutdownHook);
+        }
+        try {
+            startRoles(NodeRole.REGISTRY, NodeRole.FEATURE_STORE);
+            if (isNew) {
+                valkey.formCluster();
+                createPartitions();
+            }
+            for (Node shard : getNodes(NodeRole.FEATURE_STORE)) {
+                getProcess(shard.id()).waitUntilReady(() -> valkey.hasJoinedCluster(shard));
+            }
+            if (!isNew) {
+                // Leaves load their models first, so that a ready root can answer for every partition.
+                startRoles(NodeRole.LEAF);
+            }
+            startRoles(NodeRole.ROOT, NodeRole.LEAF);
+            YamlFiles.write(getClusterFilePath(), getClusterFile());
+            isNew = false;
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private void startRoles(NodeRole... roles) {
+        Semaphore permits = new Semaphore(MAX_CONCURRENT_STARTS, true);
+        forEachNode(
+                node -> {
+                    permits.acquireUninterruptibly();
+                    try {
+                        launchNode(node.id());
+                        waitUntilReady(node.id());
+                    } finally {
+                        permits.release();
+                    }
+                },
+                roles);
+    }
+
+    private void createPartitions() {
+        ClusterFile file = getClusterFile();
+        try (RegistryClient registry = RegistryClient.connect(file.registry(), file.loadCredentials())) {
+            new TopologyAdmin(registry).addPartitions(layout.spec().listPartitions());
+        }
+    }
+
+    /** Starts the node unless it is running, and returns without waiting for it. */
+    public void launchNode(String id) {
+        NodeProcess process = getProcess(id);
+        List<String> command = commands.prepareCommand(process.getNode());
+        // NodeProcess.kill takes the same lock, so no process starts after killAllNodes has passed it.
+        synchronized (process) {
+            if (isClosed) {
+                throw new TrimfanException(Code.FAILED_PRECONDITION, "cannot start %s: the cluster is closed", id);
+            }
+            process.start(command, layout.spec().detached());
+        }
+    }
+
+    /** Throws, with the end of the node's log, if it exits or does not become ready. */
+    public void waitUntilReady(String id) {
+        getProcess(id).waitUntilReady(() -> isReady(id));
+    }
+
+    /** Drains the node if it is running, starts it again, and returns once it is ready. */
+    public void restartNode(String id) {
+        stopNode(id);
+        launchNode(id);
+        waitUntilReady(id);
+    }
+
+    /** Sends SIGTERM, and returns once the node has drained and exited. */
+    public void stopNode(String id) {
+        getProcess(id).stop();
+    }
+
+    /** Sends SIGKILL, and returns once the node has exited. */
+    public void killNode(String id) {
+        getProcess(id).kill();
+    }
+
+    public void pauseNode(String id) {
+        getProcess(id).sendSignal("STOP");
+    }
+
+    public void resumeNode(String id) {
+        getProcess(id).sendSignal("CONT");
+    }
+
+    /** Drains and stops every node, clients before their servers. The data stays. */
+    public void stop() {
+        forEachNode(node -> stopNode(node.id()), NodeRole.ROOT);
+        forEachNode(node -> stopNode(node.id()), NodeRole.LEAF);
+        forEachNode(node -> stopNode(node.id()), NodeRole.REGISTRY, NodeRole.FEATURE_STORE);
+    }
+
+    /** Leaves the nodes running after {@link #close} and after this JVM exits. */
+    public void detach() {
+        if (!layout.spec().detached()) {
+            throw new IllegalStateException("detach() requires a ClusterSpec with detached=true");
+        }
+        isOwned = false;
+    }
+
+    @Override
+    public void close() {
+        killAllNodes();
+        reservedPorts.close();
+    }
+
+    private synchronized void killAllNodes() {
+        if (isOwned && !isClosed) {
+            isClosed = true;
+            forEachNode(node -> killNode(node.id()), NodeRole.values());
+            if (isNew) {
+                directory.deleteLayout();
+            }
+        }
+    }
+
+    public ClusterSpec getSpec() {
+        return layout.spec();
+    }
+
+    public ClusterFile getClusterFile() {
+        return commands.createClusterFile();
+    }
+
+    public Path getClusterFilePath() {
+        return directory.getClusterFile();
+    }
+
+    public List<Node> getNodes() {
+        return layout.nodes();
+    }
+
+    public List<Node> getNodes(NodeRole role) {
+        return layout.getNodes(role);
+    }
+
+    public Node getNode(String id) {
+        return getProcess(id).getNode();
+    }
+
+    /** Returns the PID of the node's latest process, which may have exited. */
+    public long getPid(String id) {
+        return findPid(id).orElseThrow(() -> new TrimfanException(Code.NOT_FOUND, "%s has never been started", id));
+    }
+
+    public Optional<Long> findPid(String id) {
+        return getProcess(id).readIdentity().map(ProcessIdentity::pid);
+    }
+
+    public boolean isRunning(String id) {
+        return getProcess(id).isRunning();
+    }
+
+    public boolean isReady(String id) {
+        Node node = getNode(id);
+        if (node.role() == NodeRole.FEATURE_STORE) {
+            return valkey.isReady(node);
+        }
+        HttpRequest request = HttpRequest.newBuilder(getHttpUri(id, "/health/ready"))
+                .timeout(PROBE_TIMEOUT)
+                .build();
+        return getHttpClient()
+                .sendAsync(request, BodyHandlers.discarding())
+                .handle((response, error) -> error == null && response.statusCode() == HttpURLConnection.HTTP_OK)
+                .join();
+    }
+
+    /** Returns the URI of {@code path} on a root's client port, or on another node's admin port. */
+    public URI getHttpUri(String id, String path) {
+        Node node = getNode(id);
+        boolean usesTls = node.role() == NodeRole.ROOT && layout.spec().security() == Security.TLS;
+        return URI.create((usesTls ? "https://" : "http://") + node.adminAddress() + path);
+    }
+
+    /** Returns a shared client that trusts the cluster's certificate. */
+    public HttpClient getHttpClient() {
+        return httpClient.get();
+    }
+
+    public Path getLogFile(String id) {
+        return directory.getLogFile(id);
+    }
+
+    /** Returns the node's data directory, which exists only for registry members and store shards. */
+    public Path getDataDirectory(String id) {
+        return directory.getDataDirectory(id);
+    }
+
+    private NodeProcess getProcess(String id) {
+        NodeProcess process = processes.get(id);
+        if (process == null) {
+            throw new TrimfanException(
+                    Code.NOT_FOUND, "the cluster has no node '%s'; 'trimfan cluster status' lists the node IDs", id);
+        }
+        return process;
+    }
+
+    private HttpClient createHttpClient() {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+        TlsFiles tls = layout.getSecrets().findTlsFiles();
+        return (tls == null ? builder : builder.sslContext(ClusterSecrets.createClientContext(tls))).build();
+    }
+
+    /** Runs {@code action} on all nodes of {@code roles} at once. Throws the first failure without waiting. */
+    private void forEachNode(Consumer<Node> action, NodeRole... roles) {
+        List<ListenableFuture<@Nullable Void>> results = Stream.of(roles)
+                .flatMap(role -> getNodes(role).stream())
+                .map(node -> Futures.submit(() -> action.accept(node), Thread::startVirtualThread))
+                .toList();
+        try {
+            Futures.getUnchecked(Futures.allAsList(results));
+        } catch (UncheckedExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

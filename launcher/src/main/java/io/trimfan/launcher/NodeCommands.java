@@ -1,0 +1,139 @@
+package io.trimfan.launcher;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Joiner;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Derives each node's command line. It adds to a role's JVM options only what follows from sharing a machine. */
+final class NodeCommands {
+    private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+    private static final int MAX_LEAF_THREADS = 2;
+    private static final int MAX_ROOT_THREADS = 8;
+    private static final int ROOT_BASE_HEAP_MEGABYTES = 1536;
+    /** A concurrent collector needs free space in proportion to the live data. */
+    private static final int ROOT_HEAP_PER_CACHE_BYTE = 3;
+
+    private final ClusterLayout layout;
+    private final ClusterSpec spec;
+    private final ValkeyServers valkey;
+
+    NodeCommands(ClusterLayout layout, ValkeyServers valkey) {
+        this.layout = layout;
+        this.spec = layout.spec();
+        this.valkey = valkey;
+    }
+
+    ClusterFile createClusterFile() {
+        return ClusterFile.of(
+                layout.joinAddresses(ProxiedLink.EXTERNAL_CLIENT, NodeRole.REGISTRY),
+                createStoreUri(ProxiedLink.EXTERNAL_CLIENT),
+                layout.getNodes(NodeRole.ROOT).stream()
+                        .map(root -> layout.getAdvertisedAddress(root).toString())
+                        .toList(),
+                Objects.toString(layout.getSecrets().findCredentialsFile(), null));
+    }
+
+    /** Returns the command line of {@code node}, after creating the files that it names. */
+    List<String> prepareCommand(Node node) {
+        try {
+            List<String> command = switch (node.role()) {
+                case REGISTRY -> prepareRegistryCommand(node);
+                case FEATURE_STORE -> prepareStoreCommand(node);
+                case LEAF -> createLeafCommand(node);
+                case ROOT -> createRootCommand(node);
+            };
+            return new Arguments()
+                    .addAll(command)
+                    .addAll(spec.arguments().getOrDefault(node.role(), List.of()))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private List<String> createLeafCommand(Node leaf) {
+        int threadCount = Math.clamp(CORE_COUNT / (spec.partitionCount() * spec.replicaCount()), 1, MAX_LEAF_THREADS);
+        Arguments arguments = createServerArguments(leaf, threadCount)
+                .add("--partition", leaf.partition())
+                .add("--admin-port", leaf.adminAddress().getPort());
+        // Otherwise each leaf sizes its compiler threads, thread pools and buffer arenas for the whole machine.
+        return createJavaCommand(leaf, List.of("-XX:ActiveProcessorCount=" + MAX_LEAF_THREADS), arguments);
+    }
+
+    private List<String> createRootCommand(Node root) {
+        // Roots get half of the cores, and leaves the rest.
+        int threadCount = Math.clamp(CORE_COUNT / 2 / spec.rootCount(), 1, MAX_ROOT_THREADS);
+        Arguments arguments = createServerArguments(root, threadCount)
+                .add("--feature-store", createStoreUri(root.id()))
+                .add("--cache-megabytes", spec.cacheMegabytes());
+        long heapMegabytes = ROOT_BASE_HEAP_MEGABYTES + (long) ROOT_HEAP_PER_CACHE_BYTE * spec.cacheMegabytes();
+        return createJavaCommand(
+                root, List.of("-Xmx" + heapMegabytes + "m", "-XX:ActiveProcessorCount=" + 2 * threadCount), arguments);
+    }
+
+    private Arguments createServerArguments(Node node, int threadCount) {
+        return new Arguments()
+                .add("--id", node.id())
+                .add("--advertise", layout.getAdvertisedAddress(node))
+                .add("--registry", layout.joinAddresses(node.id(), NodeRole.REGISTRY))
+                .add("--threads", threadCount);
+    }
+
+    private List<String> prepareStoreCommand(Node shard) throws IOException {
+        Files.createDirectories(layout.getDirectory().getDataDirectory(shard.id()));
+        return valkey.createCommand(shard).toList();
+    }
+
+    private List<String> prepareRegistryCommand(Node node) throws IOException {
+        List<Node> members = layout.getNodes(NodeRole.REGISTRY);
+        boolean proxied = members.stream()
+                .anyMatch(peer -> !layout.getHost(node.id(), peer).equals(Node.HOST));
+        String memberList = members.stream()
+                .map(member -> (proxied ? member.id() : Node.HOST) + ":"
+                        + Joiner.on(':').join(member.ports().subList(1, 4)))
+                .collect(joining(","));
+        Arguments arguments = new Arguments()
+                .add("--id", members.indexOf(node) + 1)
+                .add("--data-directory", layout.getDirectory().getDataDirectory(node.id()))
+                .add("--members", memberList);
+        return createJavaCommand(
+                node,
+                proxied ? List.of("-Djdk.net.hosts.file=" + writeHostsFile(node, members)) : List.of(),
+                arguments);
+    }
+
+    /**
+     * A ZooKeeper member tells its peers to connect to the address that it binds. That traffic passes a proxy only if
+     * the address is a name, which resolves to the member in its own JVM and to the proxy in the others.
+     */
+    private Path writeHostsFile(Node node, List<Node> members) throws IOException {
+        List<String> lines = new ArrayList<>(List.of(Node.HOST + " localhost"));
+        members.forEach(member -> lines.add(layout.getHost(node.id(), member) + " " + member.id()));
+        return Files.write(spec.directory().resolve(node.id() + ".hosts"), lines);
+    }
+
+    private List<String> createJavaCommand(Node node, List<String> sizingOptions, Arguments arguments) {
+        List<String> options = new ArrayList<>(sizingOptions);
+        options.addAll(spec.javaOptions().getOrDefault(node.role(), List.of()));
+        arguments
+                .add("--host", Node.HOST)
+                .add("--port", node.address().getPort())
+                .add("--credentials", layout.getSecrets().findCredentialsFile());
+        return JavaCommand.createNodeCommand(node.role(), options, arguments.toList());
+    }
+
+    private String createStoreUri(String clientId) {
+        return switch (spec.featureStore()) {
+            case StoreSpec.Sqlite _ -> "sqlite:" + layout.getDirectory().getSqliteFile();
+            case StoreSpec.Valkey _ -> valkey.createUri(clientId);
+            case StoreSpec.External(String uri) -> uri;
+        };
+    }
+}

@@ -1,0 +1,18 @@
+package io.trimfan.launcher;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** The kind of a cluster's process. */
+public enum NodeRole {
+    REGISTRY,
+    FEATURE_STORE,
+    LEAF,
+    ROOT;
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}
