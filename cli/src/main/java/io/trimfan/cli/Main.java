@@ -1,9 +1,9 @@
 package io.trimfan.cli;
 
 import io.trimfan.cli.catalog.CatalogCommand;
+import io.trimfan.cli.cluster.ClusterCommand;
 import io.trimfan.cli.model.ModelCommand;
 import io.trimfan.cli.registry.RegistryCommand;
-import io.trimfan.cli.cluster.ClusterCommand;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
