@@ -2,6 +2,7 @@ package io.trimfan.cli;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterFile;
+import io.trimfan.registry.RegistryClient;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,5 +22,10 @@ public final class ClusterOption {
                     "no cluster is selected: pass --cluster FILE or set TRIMFAN_CLUSTER");
         }
         return ClusterFile.read(file);
+    }
+
+    public RegistryClient connectRegistry() {
+        ClusterFile cluster = readClusterFile();
+        return RegistryClient.connect(cluster.registry(), cluster.loadCredentials());
     }
 }

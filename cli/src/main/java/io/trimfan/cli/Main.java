@@ -3,7 +3,11 @@ package io.trimfan.cli;
 import io.trimfan.cli.catalog.CatalogCommand;
 import io.trimfan.cli.cluster.ClusterCommand;
 import io.trimfan.cli.model.ModelCommand;
+import io.trimfan.cli.registry.AdminCommand;
 import io.trimfan.cli.registry.RegistryCommand;
+import io.trimfan.cli.rollout.RolloutCommand;
+import io.trimfan.cli.topology.PartitionCommand;
+import io.trimfan.cli.topology.StatusCommand;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +29,10 @@ public final class Main {
 
         // Models and rollouts
         ModelCommand.class,
+        RolloutCommand.class,
+        PartitionCommand.class,
+        StatusCommand.class,
+        AdminCommand.class,
 
         // Nodes
         RegistryCommand.class,

@@ -10,6 +10,9 @@ import picocli.CommandLine.Command;
             // Offline
 
             // With a cluster
-
+            ApplyCommand.class,
+            ListCommand.class,
+            UsageCommand.class,
+            RetireCommand.class,
         })
 public final class CatalogCommand {}

@@ -12,6 +12,10 @@ import picocli.CommandLine.Command;
             ScoreCommand.class,
 
             // With a cluster
-
+            PublishCommand.class,
+            DeployCommand.class,
+            UndeployCommand.class,
+            ListCommand.class,
+            DownloadCommand.class,
         })
 public final class ModelCommand {}

@@ -2,6 +2,7 @@ package io.trimfan.core.deployment;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.google.common.base.CharMatcher;
 import java.time.Instant;
 
 /**
@@ -14,6 +15,9 @@ public record ChangeRequest(String user, String reason, Instant startTime, Insta
     public static final int MAX_TEXT_LENGTH = 1000;
 
     public ChangeRequest {
+        // The history is printed to terminals, one change per line.
+        user = CharMatcher.javaIsoControl().replaceFrom(user, ' ');
+        reason = CharMatcher.javaIsoControl().replaceFrom(reason, ' ');
         if (Math.max(user.length(), reason.length()) > MAX_TEXT_LENGTH) {
             throw invalidArgument(
                     "user has %d characters and reason has %d, expected at most %d each",

@@ -63,15 +63,16 @@ public final class RolloutAdmin {
         });
     }
 
-    /** Removes the model from {@code partitions}, or from all if that is empty. Returns those that it was on. */
-    public List<String> undeployModel(String model, Collection<String> partitions, ChangeRequest request) {
+    /** Removes the model from {@code partitions}, or from all if that is null. Returns those that it was on. */
+    public List<String> undeployModel(String model, @Nullable Collection<String> partitions, ChangeRequest request) {
         return runChange(transaction -> {
             Topology topology = transaction.getTopology();
-            partitions.forEach(topology::checkPartitionExists);
+            Collection<String> selected = partitions == null ? topology.partitions() : partitions;
+            selected.forEach(topology::checkPartitionExists);
             List<String> targets = topology
                     .findPartitions(transaction.getDeployment(model).model())
                     .stream()
-                    .filter(partition -> partitions.isEmpty() || partitions.contains(partition))
+                    .filter(selected::contains)
                     .toList();
             assignPartitions(transaction, null, targets, request);
             return targets;

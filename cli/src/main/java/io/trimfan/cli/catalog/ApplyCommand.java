@@ -1,0 +1,50 @@
+package io.trimfan.cli.catalog;
+
+import io.trimfan.cli.ClusterOption;
+import io.trimfan.cli.OutputOption;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.CatalogAdmin;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "apply", description = "Add feature groups. Existing features and groups cannot change.")
+final class ApplyCommand implements Callable<Integer> {
+    private record Result(List<String> addedFeatures, int featureCount) {}
+
+    @Parameters(paramLabel = "FILE", description = "A catalog file with new groups, or with all groups.")
+    private Path file;
+
+    @Mixin
+    private ClusterOption cluster;
+
+    @Mixin
+    private OutputOption output;
+
+    @Override
+    public Integer call() throws IOException {
+        Catalog additions = Catalog.parse(Files.readAllBytes(file));
+        try (RegistryClient client = cluster.connectRegistry()) {
+            CatalogAdmin admin = new CatalogAdmin(client);
+            Catalog previous = admin.getCatalog();
+            int featureCount = admin.applyCatalog(additions).getFeatures().size();
+            List<String> addedFeatures = additions.getFeatures().stream()
+                    .map(Feature::name)
+                    .filter(name -> previous.findFeature(name) == null)
+                    .toList();
+            output.printResult(
+                    new Result(addedFeatures, featureCount),
+                    () -> output.printLine(
+                            "Added %d features; the catalog has %d.", addedFeatures.size(), featureCount));
+        }
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,57 @@
+package io.trimfan.cli.rollout;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.launcher.ClusterFile;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.CatalogAdmin;
+import io.trimfan.registry.admin.ModelAdmin;
+import io.trimfan.registry.admin.ModelVersion;
+import io.trimfan.registry.admin.RolloutAdmin;
+import io.trimfan.registry.admin.TopologyAdmin;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import picocli.CommandLine.Option;
+
+/** The mixin of a command that introduces a version: it compares signatures and checks the backfill first. */
+public final class PreflightOptions {
+    @Option(names = "--force", description = "Skip the check that the version's feature groups are backfilled.")
+    private boolean force;
+
+    @Option(
+            names = "--dry-run",
+            description = "Make every check and print the signature diff and the change in bytes, but change nothing.")
+    private boolean dryRun;
+
+    /** Checks {@code target}, and then runs {@code change}, which introduces it. */
+    public DeploymentChange applyChange(
+            ClusterFile cluster,
+            RegistryClient client,
+            ModelVersion target,
+            Function<RolloutAdmin, Deployment> change) {
+        Deployment preview = change.apply(new RolloutAdmin(client, /* isDryRun= */ true));
+        Signature stable = readStableSignature(client, target.model());
+        Signature proposed = new ModelAdmin(client).getSignature(target.model(), target.version());
+        BackfillCheck backfill = new BackfillCheck(new CatalogAdmin(client).getCatalog(), stable, proposed);
+        boolean needsSample = dryRun || !(force || backfill.listNewGroups().isEmpty());
+        StoreSample sample = needsSample ? StoreSample.readSample(cluster.featureStore()) : new StoreSample(Map.of());
+        List<String> warnings = force ? List.of() : backfill.checkCoverage(sample);
+        return dryRun
+                ? new DeploymentChange(preview, false, SignatureDiff.of(stable, proposed, sample), warnings)
+                : new DeploymentChange(
+                        change.apply(new RolloutAdmin(client)),
+                        true,
+                        SignatureDiff.of(stable, proposed, null),
+                        warnings);
+    }
+
+    private static Signature readStableSignature(RegistryClient client, String model) {
+        if (new TopologyAdmin(client).getTopology().findPartitions(model).isEmpty()) {
+            return Signature.of(List.of());
+        }
+        return new ModelAdmin(client)
+                .getSignature(
+                        model, new RolloutAdmin(client).getDeployment(model).stableVersion());
+    }
+}

@@ -1,0 +1,16 @@
+package io.trimfan.cli.rollout;
+
+import picocli.CommandLine.Command;
+
+/** {@code trimfan rollout}. */
+@Command(
+        name = "rollout",
+        description = "Try a version on some leaves, then promote it or roll it back.",
+        subcommands = {
+            StartCommand.class,
+            PromoteCommand.class,
+            RollbackCommand.class,
+            StatusCommand.class,
+            HistoryCommand.class
+        })
+public final class RolloutCommand {}

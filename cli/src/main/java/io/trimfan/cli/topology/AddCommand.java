@@ -1,0 +1,31 @@
+package io.trimfan.cli.topology;
+
+import io.trimfan.cli.ClusterOption;
+import io.trimfan.cli.OutputOption;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.TopologyAdmin;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "add", description = "Add partitions, which have no model until one is deployed.")
+final class AddCommand implements Runnable {
+    @Parameters(paramLabel = "PARTITION", arity = "1..*", split = ",", description = "The partitions to add.")
+    private List<String> names;
+
+    @Mixin
+    private ClusterOption cluster;
+
+    @Mixin
+    private OutputOption output;
+
+    @Override
+    public void run() {
+        try (RegistryClient client = cluster.connectRegistry()) {
+            Topology topology = new TopologyAdmin(client).addPartitions(names);
+            output.printResult(topology, () -> output.printLine("Partitions: %s", topology.partitions()));
+        }
+    }
+}
