@@ -48,7 +48,6 @@ public final class LocalCluster implements AutoCloseable {
     private final NodeCommands commands;
     private final Map<String, NodeProcess> processes;
     private final Supplier<HttpClient> httpClient = Suppliers.memoize(this::createHttpClient);
-    private final Thread shutdownHook = new Thread(this::killAllNodes, "cluster-shutdown");
     private volatile boolean isNew;
     private volatile boolean isOwned;
     private volatile boolean isClosed;
@@ -79,7 +78,9 @@ public final class LocalCluster implements AutoCloseable {
             layout.getDirectory().createLayout();
             layout.getSecrets().generateFiles(spec.listNodeIds(NodeRole.REGISTRY));
             layout.getDirectory().writeManifest(spec, layout.nodes());
-            return new LocalCluster(layout, ports, true);
+            LocalCluster cluster = new LocalCluster(layout, ports, true);
+            cluster.takeOwnership();
+            return cluster;
         } catch (RuntimeException e) {
             ports.close();
             throw e;
@@ -103,8 +104,7 @@ public final class LocalCluster implements AutoCloseable {
      */
     public void startAllNodes() {
         if (!isOwned && processes.values().stream().noneMatch(NodeProcess::isRunning)) {
-            isOwned = true;
-            Runtime.getRuntime().addShutdownHook(shutdownHook);
+            takeOwnership();
         }
         try {
             startRoles(NodeRole.REGISTRY, NodeRole.FEATURE_STORE);
@@ -126,6 +126,11 @@ public final class LocalCluster implements AutoCloseable {
             close();
             throw e;
         }
+    }
+
+    private void takeOwnership() {
+        isOwned = true;
+        Runtime.getRuntime().addShutdownHook(new Thread(this::killAllNodes, "cluster-shutdown"));
     }
 
     private void startRoles(NodeRole... roles) {

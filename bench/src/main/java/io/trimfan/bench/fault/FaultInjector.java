@@ -1,0 +1,206 @@
+package io.trimfan.bench.fault;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.trimfan.bench.fault.FaultPlan.PlannedFault;
+import io.trimfan.bench.workload.Event;
+import io.trimfan.bench.workload.Workload;
+import io.trimfan.launcher.ClusterSpec;
+import io.trimfan.launcher.LocalCluster;
+import io.trimfan.launcher.Node;
+import io.trimfan.launcher.ProxiedLink;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/** Starts a workload's cluster, applies its faults, and undoes each after its duration. Thread-safe. */
+public final class FaultInjector implements AutoCloseable {
+    private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(25);
+
+    private final LocalCluster cluster;
+    private final NodeDisks disks;
+    private final FaultLog log;
+    private final LinkDelays delays = new LinkDelays();
+    private final TcpProxy proxy = new TcpProxy(delays);
+    private final ExecutorService recoveries = Executors.newVirtualThreadPerTaskExecutor();
+    private final List<String> recoveryErrors = new CopyOnWriteArrayList<>();
+
+    // Guarded by this. Faults may overlap, so a node recovers only when the last one that holds it down has ended.
+    private final List<PlannedFault> pendingFaults;
+    private final Multiset<String> killedNodes = HashMultiset.create();
+    private final Multiset<String> pausedNodes = HashMultiset.create();
+
+    @FunctionalInterface
+    private interface Recovery {
+        void run() throws InterruptedException;
+    }
+
+    private FaultInjector(Workload workload, FaultPlan plan, LocalCluster cluster) {
+        this.cluster = cluster;
+        this.disks = new NodeDisks(cluster);
+        this.log = new FaultLog(cluster.getSpec(), workload.traffic().deadlineMillis(), InstantSource.system());
+        this.pendingFaults = new ArrayList<>(plan.faults());
+    }
+
+    /** Starts the cluster, with a proxy on the links that an isolate or slow event of {@code workload} affects. */
+    public static FaultInjector start(Workload workload, ClusterSpec spec) {
+        FaultPlan plan = FaultPlan.draw(workload, spec);
+        FaultInjector injector = new FaultInjector(workload, plan, LocalCluster.create(spec, plan.getLinks()));
+        try {
+            injector.startProxy(plan.getLinks());
+            injector.cluster.startAllNodes();
+            return injector;
+        } catch (RuntimeException e) {
+            injector.close();
+            throw e;
+        }
+    }
+
+    private void startProxy(Set<ProxiedLink> links) {
+        for (Node server : cluster.getNodes()) {
+            List<String> clientIds = links.stream()
+                    .filter(link -> link.serverId().equals(server.id()))
+                    .map(ProxiedLink::clientId)
+                    .toList();
+            if (!clientIds.isEmpty()) {
+                for (int port : server.ports()) {
+                    proxy.forwardPort(server.id(), port, clientPort -> identifyClient(clientIds, clientPort, port));
+                }
+            }
+        }
+    }
+
+    private String identifyClient(List<String> clientIds, int clientPort, int serverPort) {
+        return SocketOwners.findClientSocket(clientPort, serverPort)
+                .flatMap(socket -> clientIds.stream()
+                        .filter(id -> !id.equals(ProxiedLink.EXTERNAL_CLIENT))
+                        .filter(id -> cluster.findPid(id)
+                                .filter(pid -> SocketOwners.holdsSocket(pid, socket))
+                                .isPresent())
+                        .findFirst())
+                .orElse(ProxiedLink.EXTERNAL_CLIENT);
+    }
+
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    /** Copies the disks with which nodes will later restart. Call it once, when the data is loaded. */
+    public synchronized void beginRun() {
+        pendingFaults.stream()
+                .filter(fault -> fault.event() instanceof Event.Kill kill && kill.disk() == Event.Disk.STALE)
+                .flatMap(fault -> fault.victims().stream())
+                .distinct()
+                .forEach(disks::saveStaleCopy);
+    }
+
+    /** Applies one of the workload's events now, and schedules its end. */
+    public synchronized void injectFault(Event.Fault event) {
+        PlannedFault fault = pendingFaults.stream()
+                .filter(pending -> pending.event().equals(event))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(event + " is not a pending event of the workload"));
+        pendingFaults.remove(fault);
+        Consumer<String> endRecorder = log.recordStart(fault);
+        for (String victim : fault.victims()) {
+            Recovery recovery = applyFault(fault, victim);
+            findDuration(event)
+                    .ifPresent(duration -> recoveries.execute(() -> {
+                        try {
+                            Thread.sleep(duration);
+                            recovery.run();
+                            endRecorder.accept(victim);
+                        } catch (InterruptedException _) {
+                            // The run is over.
+                        } catch (RuntimeException e) {
+                            recoveryErrors.add("%s did not recover: %s".formatted(victim, e.getMessage()));
+                        }
+                    }));
+        }
+    }
+
+    private Recovery applyFault(PlannedFault fault, String victim) {
+        return switch (fault.event()) {
+            case Event.Kill kill -> {
+                killedNodes.add(victim);
+                cluster.killNode(victim);
+                yield () -> restartNode(victim, kill.disk());
+            }
+            case Event.Pause _ -> {
+                pausedNodes.add(victim);
+                cluster.pauseNode(victim);
+                yield () -> resumeNode(victim);
+            }
+            case Event.Isolate _ -> delays.addDelay(fault::affectsLink, Forwarder.BLOCKED)::run;
+            case Event.Slow slow ->
+                delays.addDelay((sender, _) -> sender.equals(victim), Math.round(slow.delayMillis() * 1e6))::run;
+        };
+    }
+
+    private static Optional<Duration> findDuration(Event.Fault event) {
+        Optional<Double> seconds = switch (event) {
+            case Event.Kill kill -> Optional.ofNullable(kill.restartAfterSeconds());
+            case Event.Pause pause -> Optional.of(pause.durationSeconds());
+            case Event.Isolate isolate -> Optional.of(isolate.durationSeconds());
+            case Event.Slow slow -> Optional.of(slow.durationSeconds());
+        };
+        return seconds.map(value -> Duration.ofNanos(Math.round(value * 1e9)));
+    }
+
+    private synchronized void resumeNode(String id) {
+        pausedNodes.remove(id);
+        if (!pausedNodes.contains(id)) {
+            cluster.resumeNode(id);
+        }
+    }
+
+    private void restartNode(String id, Event.Disk disk) throws InterruptedException {
+        synchronized (this) {
+            disks.replaceDisk(id, disk);
+            killedNodes.remove(id);
+            if (!killedNodes.contains(id)) {
+                cluster.launchNode(id);
+            }
+        }
+        // There is no timeout, because other faults may keep the node from becoming ready.
+        while (!cluster.isReady(id)) {
+            checkNotCrashed(id);
+            Thread.sleep(READINESS_POLL_INTERVAL);
+        }
+    }
+
+    private synchronized void checkNotCrashed(String id) {
+        if (!killedNodes.contains(id) && !cluster.isRunning(id)) {
+            throw new IllegalStateException("it exited during start-up; see " + cluster.getLogFile(id));
+        }
+    }
+
+    /** Returns the faults so far. One that is still in effect ends now. */
+    public List<FaultInterval> getFaults() {
+        return log.getFaults();
+    }
+
+    /** Returns the intervals in which a whole partition, a root or a store shard could not serve. */
+    public List<FaultInterval> getOutages() {
+        return log.getOutages();
+    }
+
+    /** Describes each node that failed to restart. Its outage never ends, so a run with any must not pass. */
+    public List<String> getRecoveryErrors() {
+        return List.copyOf(recoveryErrors);
+    }
+
+    @Override
+    public void close() {
+        recoveries.shutdownNow();
+        cluster.close();
+        proxy.close();
+    }
+}

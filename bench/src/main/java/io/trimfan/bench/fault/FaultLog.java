@@ -1,0 +1,119 @@
+package io.trimfan.bench.fault;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.trimfan.bench.fault.FaultPlan.PlannedFault;
+import io.trimfan.bench.workload.Event;
+import io.trimfan.launcher.ClusterSpec;
+import io.trimfan.launcher.NodeRole;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Records when each fault affected each victim, and derives the times at which responses could not be complete. */
+final class FaultLog {
+    private record Entry(PlannedFault fault, Instant start, Map<String, Instant> endByVictim) {
+        Instant getEnd(String victim, Instant now) {
+            return endByVictim.getOrDefault(victim, now);
+        }
+    }
+
+    private final ClusterSpec spec;
+    private final double deadlineMillis;
+    private final InstantSource clock;
+    private final List<Entry> entries = new ArrayList<>();
+
+    FaultLog(ClusterSpec spec, double deadlineMillis, InstantSource clock) {
+        this.spec = spec;
+        this.deadlineMillis = deadlineMillis;
+        this.clock = clock;
+    }
+
+    /** Records that {@code fault} starts now, and returns the action that records its end for one victim. */
+    synchronized Consumer<String> recordStart(PlannedFault fault) {
+        Entry entry = new Entry(fault, clock.instant(), new HashMap<>());
+        entries.add(entry);
+        return victim -> recordEnd(entry, victim);
+    }
+
+    private synchronized void recordEnd(Entry entry, String victim) {
+        entry.endByVictim().put(victim, clock.instant());
+    }
+
+    synchronized List<FaultInterval> getFaults() {
+        Instant now = clock.instant();
+        List<FaultInterval> faults = new ArrayList<>();
+        for (Entry entry : entries) {
+            List<String> victims = entry.fault().victims();
+            Instant end = victims.stream()
+                    .map(victim -> entry.getEnd(victim, now))
+                    .max(Instant::compareTo)
+                    .orElseThrow();
+            faults.add(new FaultInterval(describeFault(entry.fault().event()), victims, entry.start(), end));
+        }
+        return faults;
+    }
+
+    synchronized List<FaultInterval> getOutages() {
+        List<FaultInterval> outages = new ArrayList<>();
+        for (String partition : spec.listPartitions()) {
+            outages.addAll(findOutages("partition " + partition, spec.listLeafIds(partition)));
+        }
+        for (NodeRole role : List.of(NodeRole.ROOT, NodeRole.FEATURE_STORE)) {
+            spec.listNodeIds(role).forEach(id -> outages.addAll(findOutages(role + " " + id, List.of(id))));
+        }
+        outages.sort(Comparator.comparing(FaultInterval::start));
+        return outages;
+    }
+
+    /** Returns the intervals during which all of {@code replicaIds} were out at once. */
+    private List<FaultInterval> findOutages(String name, List<String> replicaIds) {
+        Instant now = clock.instant();
+        RangeSet<Instant> allOut = TreeRangeSet.create(List.of(Range.<Instant>all()));
+        for (String replicaId : replicaIds) {
+            RangeSet<Instant> replicaOut = TreeRangeSet.create();
+            for (Entry entry : entries) {
+                if (entry.fault().victims().contains(replicaId)
+                        && preventsServing(entry.fault().event())) {
+                    replicaOut.add(Range.closedOpen(entry.start(), entry.getEnd(replicaId, now)));
+                }
+            }
+            allOut.removeAll(replicaOut.complement());
+        }
+        return allOut.asRanges().stream()
+                .map(range ->
+                        new FaultInterval(name + " is out", replicaIds, range.lowerEndpoint(), range.upperEndpoint()))
+                .toList();
+    }
+
+    private boolean preventsServing(Event.Fault fault) {
+        return switch (fault) {
+            case Event.Kill _, Event.Pause _ -> true;
+            case Event.Slow slow -> slow.delayMillis() >= deadlineMillis;
+            case Event.Isolate isolate ->
+                isOnRequestPath(isolate.role(), isolate.from()) || isOnRequestPath(isolate.from(), isolate.role());
+        };
+    }
+
+    private static boolean isOnRequestPath(Event.Role client, Event.Role server) {
+        return client == Event.Role.ROOT && (server == Event.Role.LEAF || server == Event.Role.FEATURE_STORE);
+    }
+
+    private static String describeFault(Event.Fault fault) {
+        return switch (fault) {
+            case Event.Kill kill when kill.disk() == Event.Disk.INTACT -> "kill " + kill.role();
+            case Event.Kill kill ->
+                "kill %s, %s disk".formatted(kill.role(), kill.disk().name().toLowerCase(Locale.ROOT));
+            case Event.Pause pause -> "pause " + pause.role();
+            case Event.Slow slow -> "slow %s by %.0f ms".formatted(slow.role(), slow.delayMillis());
+            case Event.Isolate isolate -> "isolate %s from %s".formatted(isolate.role(), isolate.from());
+        };
+    }
+}

@@ -1,0 +1,120 @@
+package io.trimfan.bench.fault;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import io.trimfan.bench.workload.Event;
+import io.trimfan.bench.workload.Workload;
+import io.trimfan.launcher.ClusterSpec;
+import io.trimfan.launcher.NodeRole;
+import io.trimfan.launcher.ProxiedLink;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * The victims of every fault of a workload, drawn from its seed before the cluster starts. Knowing them in advance
+ * keeps every other link off the proxy, which could not carry the main job's 4 GB/s without distorting it.
+ */
+record FaultPlan(List<PlannedFault> faults) {
+    /** A fault, its victims, and the links that it blocks or delays. */
+    record PlannedFault(Event.Fault event, List<String> victims, Set<ProxiedLink> links) {
+        boolean affectsLink(String nodeId, String peerId) {
+            return links.contains(new ProxiedLink(nodeId, peerId)) || links.contains(new ProxiedLink(peerId, nodeId));
+        }
+    }
+
+    static FaultPlan draw(Workload workload, ClusterSpec spec) {
+        RandomGenerator random = new SplittableRandom(workload.seed());
+        List<PlannedFault> faults = new ArrayList<>();
+        for (Event event : workload.events()) {
+            if (event instanceof Event.Fault fault) {
+                List<String> victims = drawVictims(fault, spec, random);
+                faults.add(new PlannedFault(fault, victims, findAffectedLinks(fault, victims, spec)));
+            }
+        }
+        return new FaultPlan(faults);
+    }
+
+    Set<ProxiedLink> getLinks() {
+        return faults.stream().flatMap(fault -> fault.links().stream()).collect(Collectors.toSet());
+    }
+
+    private static List<String> drawVictims(Event.Fault fault, ClusterSpec spec, RandomGenerator random) {
+        List<String> candidates = new ArrayList<>(listCandidates(fault, spec, random));
+        if (candidates.isEmpty()) {
+            throw invalidArgument(
+                    "the event with at_s=%s needs a feature store process that the benchmark starts;"
+                            + " put valkey-server or redis-server on PATH",
+                    fault.atSeconds());
+        }
+        if (fault.count() > candidates.size()) {
+            throw invalidArgument(
+                    "the event with at_s=%s has count=%d, but can draw from only %d processes of role '%s'",
+                    fault.atSeconds(), fault.count(), candidates.size(), fault.role());
+        }
+        Collections.shuffle(candidates, random);
+        return candidates.stream().limit(fault.count()).sorted().toList();
+    }
+
+    private static List<String> listCandidates(Event.Fault fault, ClusterSpec spec, RandomGenerator random) {
+        Integer partition = fault.partition();
+        if (partition != null) {
+            return spec.listLeafIds(Workload.getPartitionName(partition));
+        }
+        if (fault.role() != Event.Role.LEAF) {
+            return spec.listNodeIds(toNodeRole(fault.role()));
+        }
+        return spec.listPartitions().stream()
+                .map(name -> spec.listLeafIds(name).get(random.nextInt(spec.replicaCount())))
+                .toList();
+    }
+
+    private static Set<ProxiedLink> findAffectedLinks(Event.Fault fault, List<String> victims, ClusterSpec spec) {
+        return listAllLinks(spec).stream()
+                .filter(link -> (victims.contains(link.clientId()) && affectsPeer(fault, link.serverId(), spec))
+                        || (victims.contains(link.serverId()) && affectsPeer(fault, link.clientId(), spec)))
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean affectsPeer(Event.Fault fault, String peerId, ClusterSpec spec) {
+        return switch (fault) {
+            case Event.Kill _, Event.Pause _ -> false;
+            case Event.Slow _ -> true;
+            case Event.Isolate isolate ->
+                spec.listNodeIds(toNodeRole(isolate.from())).contains(peerId);
+        };
+    }
+
+    private static Set<ProxiedLink> listAllLinks(ClusterSpec spec) {
+        Set<ProxiedLink> links = new HashSet<>();
+        for (NodeRole serverRole : NodeRole.values()) {
+            List<String> clientIds = listClientRoles(serverRole).stream()
+                    .flatMap(role -> spec.listNodeIds(role).stream())
+                    .toList();
+            for (String serverId : spec.listNodeIds(serverRole)) {
+                clientIds.forEach(clientId -> links.add(new ProxiedLink(clientId, serverId)));
+            }
+        }
+        links.removeIf(link -> link.clientId().equals(link.serverId()));
+        spec.listNodeIds(NodeRole.ROOT).forEach(root -> links.add(new ProxiedLink(ProxiedLink.EXTERNAL_CLIENT, root)));
+        return links;
+    }
+
+    private static List<NodeRole> listClientRoles(NodeRole serverRole) {
+        return switch (serverRole) {
+            case ROOT -> List.of();
+            case LEAF -> List.of(NodeRole.ROOT);
+            case FEATURE_STORE -> List.of(NodeRole.ROOT, NodeRole.FEATURE_STORE);
+            case REGISTRY -> List.of(NodeRole.ROOT, NodeRole.LEAF, NodeRole.REGISTRY);
+        };
+    }
+
+    private static NodeRole toNodeRole(Event.Role role) {
+        return NodeRole.valueOf(role.name());
+    }
+}
