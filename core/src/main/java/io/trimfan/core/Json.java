@@ -55,7 +55,8 @@ public final class Json {
         }
     }
 
-    private static String describeError(IOException error) {
+    /** Returns the cause and location of a parse error, without class names. */
+    public static String describeError(IOException error) {
         if (!(error instanceof JsonProcessingException parseError)) {
             return error.toString();
         }

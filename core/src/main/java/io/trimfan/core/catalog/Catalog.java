@@ -78,6 +78,27 @@ public final class Catalog {
         return groups.stream().filter(group -> group.scope() == scope).toList();
     }
 
+    /** Returns the groups that a write replaces. {@code names} may be empty if the scope has only one group. */
+    public List<FeatureGroup> selectGroups(Scope scope, Collection<String> names) {
+        List<FeatureGroup> scopeGroups = getGroups(scope);
+        List<String> knownNames = scopeGroups.stream().map(FeatureGroup::name).toList();
+        if (knownNames.isEmpty()) {
+            throw invalidArgument("the catalog has no %s features", scope);
+        }
+        if (names.isEmpty() && knownNames.size() > 1) {
+            throw invalidArgument(
+                    "scope %s has the groups %s, so the groups to write must be named", scope, knownNames);
+        }
+        for (String name : names) {
+            if (!knownNames.contains(name)) {
+                throw invalidArgument("%s group '%.300s' does not exist, expected one of %s", scope, name, knownNames);
+            }
+        }
+        return scopeGroups.stream()
+                .filter(group -> names.isEmpty() || names.contains(group.name()))
+                .toList();
+    }
+
     public @Nullable FeatureGroup findGroup(Scope scope, String name) {
         return getGroups(scope).stream()
                 .filter(group -> group.name().equals(name))

@@ -1,5 +1,6 @@
 package io.trimfan.root.scoring;
 
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.snapshot.Unscored;
 import java.util.List;
@@ -14,7 +15,11 @@ public record PartitionResult(
         String partition,
         String model,
         String version,
-        SignatureId signatureId,
+        Signature signature,
         String leafId,
         float[] scores,
-        List<Unscored> unscored) {}
+        List<Unscored> unscored) {
+    public SignatureId signatureId() {
+        return signature.getId();
+    }
+}

@@ -1,6 +1,8 @@
 package io.trimfan.root.scoring;
 
+import com.google.common.collect.Lists;
 import io.trimfan.core.snapshot.FeatureSnapshot;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -16,5 +18,15 @@ public record ScoreResult(
     public boolean isComplete() {
         return missingPartitions.isEmpty()
                 && results.stream().allMatch(result -> result.unscored().isEmpty());
+    }
+
+    /** Whether any result was computed from the user's cold-start row. */
+    public boolean isColdStartUser() {
+        return snapshot.isColdStartUser(Lists.transform(results, PartitionResult::signature));
+    }
+
+    /** Returns the indexes of the candidates for which any result was computed from a cold-start row. */
+    public BitSet findColdStartCandidates() {
+        return snapshot.findColdStartCandidates(Lists.transform(results, PartitionResult::signature));
     }
 }

@@ -1,0 +1,36 @@
+package io.trimfan.root.api;
+
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.RequestHeaders;
+import io.netty.buffer.ByteBufAllocator;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.root.scoring.ScoreResult;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of one protocol. Stateless. Decoding fails only with a {@link io.trimfan.core.TrimfanException}. */
+sealed interface ApiCodec permits GrpcCodec, JsonCodec {
+    String getProtocolName();
+
+    String getPath(ApiMethod method);
+
+    /** Returns the timeout that the protocol carries outside the message, if any. */
+    @Nullable
+    Duration findTimeout(RequestHeaders headers);
+
+    ScoreArguments decodeScoreRequest(byte[] body, FeatureResolver resolver);
+
+    /** {@code debugInputs} has one JSON object per candidate, or is empty. */
+    HttpResponse encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator);
+
+    WriteBatch decodeWriteRequest(byte[] body, Catalog catalog);
+
+    HttpResponse encodeWriteResponse(long[] revisions);
+
+    DeleteBatch decodeDeleteRequest(byte[] body);
+
+    HttpResponse encodeDeleteResponse(int deletedCount);
+
+    HttpResponse encodeError(ApiError error);
+}

@@ -1,0 +1,33 @@
+package io.trimfan.root.api;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import java.time.Duration;
+
+/** The limits of the client API. docs/limits.md lists them for users. */
+final class ApiLimits {
+    static final int MAX_BODY_BYTES = 16 << 20;
+    /** The total size of the bodies of all calls in progress. */
+    static final int MAX_BUFFERED_BYTES = 64 << 20;
+    /** The candidates of one scoring request, or the entities of one write or deletion. */
+    static final int MAX_ENTITY_COUNT = 20_000;
+    /** The partitions, models or groups that one request names. */
+    static final int MAX_NAME_COUNT = 4_096;
+
+    static final int MAX_DEADLINE_MILLIS = 600_000;
+    static final int MAX_CONCURRENT_WRITES = 256;
+    static final int MAX_CONCURRENT_DEBUG_CALLS = 4;
+    static final int MAX_DEBUG_BYTES = 64 << 20;
+    static final int MAX_STREAMS_PER_CONNECTION = 4_096;
+    static final int MAX_CONNECTIONS = 10_000;
+    /** A call that is still uploading holds a permit, so a stalled client must lose it. */
+    static final Duration BODY_TIMEOUT = Duration.ofSeconds(5);
+
+    private ApiLimits() {}
+
+    static void checkCount(String key, long count, int maxCount) {
+        if (count > maxCount) {
+            throw new TrimfanException(Code.TOO_LARGE, "'%s' has more than the limit of %d elements", key, maxCount);
+        }
+    }
+}

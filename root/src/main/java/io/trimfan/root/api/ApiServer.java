@@ -1,0 +1,93 @@
+package io.trimfan.root.api;
+
+import com.google.common.net.HostAndPort;
+import com.linecorp.armeria.server.ServerBuilder;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.trimfan.api.v1.FeaturesGrpc;
+import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.node.Credentials;
+import io.trimfan.node.Role;
+import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.store.FeatureStore;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A root's client port, which serves gRPC, HTTP/JSON, health, metrics and the status page. */
+public final class ApiServer implements AutoCloseable {
+    private final ClientPort port;
+    private final AtomicBoolean draining;
+
+    private ApiServer(ClientPort port, AtomicBoolean draining) {
+        this.port = port;
+        this.draining = draining;
+    }
+
+    /** Listens on {@code address}, whose port may be 0. Calls get UNAVAILABLE while {@code service} is not ready. */
+    public static ApiServer start(
+            HostAndPort address,
+            Credentials credentials,
+            ScoringService service,
+            FeatureStore store,
+            PrometheusMeterRegistry registry) {
+        credentials.checkBindAddress(address.getHost());
+        Authorizer authorizer = new Authorizer(credentials);
+        FeatureWriteHandler writeHandler = new FeatureWriteHandler(service, store);
+        List<ApiMethod> methods = List.of(
+                createScoreMethod(new ScoreHandler(service, service::isReady, registry)),
+                new ApiMethod(
+                        FeaturesGrpc.getWriteFeaturesMethod(),
+                        "/v1/features/write",
+                        Role.WRITE,
+                        (_, codec) -> writeHandler.admitWrite(codec)),
+                new ApiMethod(
+                        FeaturesGrpc.getDeleteEntitiesMethod(),
+                        "/v1/entities/delete",
+                        Role.WRITE,
+                        (_, codec) -> writeHandler.admitDelete(codec)));
+        AtomicBoolean draining = new AtomicBoolean();
+        OperatorRoutes operatorRoutes =
+                new OperatorRoutes(service, () -> !draining.get() && service.isReady(), authorizer, registry);
+        ClientPort port = new ClientPort(address, credentials.getTls(), (builder, eventLoops) -> {
+            addMethodRoutes(builder, methods, authorizer, registry);
+            operatorRoutes.addHttpRoutes(builder);
+            operatorRoutes.addGrpcRoutes(builder, eventLoops);
+        });
+        return new ApiServer(port, draining);
+    }
+
+    static ApiMethod createScoreMethod(ScoreHandler handler) {
+        return new ApiMethod(ScoringGrpc.getScoreMethod(), "/v1/score", Role.SCORE, handler::admitCall);
+    }
+
+    static void addMethodRoutes(
+            ServerBuilder builder, List<ApiMethod> methods, Authorizer authorizer, MeterRegistry registry) {
+        // One budget per role, so that a backfill cannot cause scoring calls to be refused.
+        Map<Role, Semaphore> byteBudgets = new EnumMap<>(Role.class);
+        for (ApiMethod method : methods) {
+            Semaphore byteBudget =
+                    byteBudgets.computeIfAbsent(method.role(), _ -> new Semaphore(ApiLimits.MAX_BUFFERED_BYTES));
+            for (ApiCodec codec : List.of(GrpcCodec.INSTANCE, JsonCodec.INSTANCE)) {
+                builder.service(
+                        codec.getPath(method), new UnaryEndpoint(method, codec, authorizer, byteBudget, registry));
+            }
+        }
+    }
+
+    public int getPort() {
+        return port.getPort();
+    }
+
+    /**
+     * Reports not ready, moves clients to other roots, and returns when the calls in progress are answered. The
+     * scoring service must stay ready until then.
+     */
+    @Override
+    public void close() {
+        draining.set(true);
+        port.close();
+    }
+}

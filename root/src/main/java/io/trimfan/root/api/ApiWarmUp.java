@@ -1,0 +1,109 @@
+package io.trimfan.root.api;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import com.google.common.net.HostAndPort;
+import com.linecorp.armeria.client.BlockingWebClient;
+import com.linecorp.armeria.client.ClientFactory;
+import com.linecorp.armeria.client.Endpoint;
+import com.linecorp.armeria.client.WebClient;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.trimfan.node.Credentials;
+import io.trimfan.node.Role;
+import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoringService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Loads and JIT-compiles the client API's request path, so that a root's first real calls meet their deadlines. */
+public final class ApiWarmUp {
+    private static final int MAX_CALL_COUNT = 6_000;
+    private static final Duration MAX_DURATION = Duration.ofSeconds(2);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
+    private static final int GRPC_CALLS_PER_JSON_CALL = 15;
+
+    private ApiWarmUp() {}
+
+    /**
+     * Sends {@code queries} to {@code service} repeatedly, as real gRPC and JSON calls through a private loopback port
+     * with a token of its own. The service need not be ready. Blocks for a bounded time, and throws if a call fails.
+     */
+    public static void warmUp(ScoringService service, List<ScoreQuery> queries) {
+        Credentials credentials = Credentials.generate(null);
+        MeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        ApiMethod method = ApiServer.createScoreMethod(new ScoreHandler(service, () -> true, registry));
+        try (ClientPort port = new ClientPort(
+                HostAndPort.fromParts("127.0.0.1", 0),
+                null,
+                (builder, _) ->
+                        ApiServer.addMethodRoutes(builder, List.of(method), new Authorizer(credentials), registry))) {
+            ClientFactory factory = ClientFactory.builder()
+                    .workerGroup(1)
+                    .connectTimeout(CALL_TIMEOUT)
+                    .build();
+            try {
+                BlockingWebClient grpcClient = createClient(factory, SessionProtocol.H2C, port, credentials);
+                BlockingWebClient jsonClient = createClient(factory, SessionProtocol.H1C, port, credentials);
+                RequestHeaders grpcHeaders = RequestHeaders.builder(HttpMethod.POST, GrpcCodec.INSTANCE.getPath(method))
+                        .contentType(GrpcCodec.CONTENT_TYPE)
+                        .add(GrpcHeaderNames.GRPC_TIMEOUT, TimeUnit.MICROSECONDS.convert(CALL_TIMEOUT) + "u")
+                        .build();
+                List<Runnable> calls = new ArrayList<>();
+                for (ScoreQuery query : queries) {
+                    HttpData grpcBody = GrpcCodec.frameMessage(ScoreRequests.toProtobuf(query));
+                    byte[] jsonBody = ScoreRequests.toJson(query);
+                    calls.add(() -> checkResponse(jsonClient.post(method.jsonPath(), jsonBody)));
+                    calls.addAll(Collections.nCopies(
+                            GRPC_CALLS_PER_JSON_CALL, () -> checkResponse(grpcClient.execute(grpcHeaders, grpcBody))));
+                }
+                repeatCalls(calls);
+            } finally {
+                // Waiting would add the two-second quiet period of the client's event loop to the root's start.
+                var _ = factory.closeAsync();
+            }
+        }
+    }
+
+    private static void repeatCalls(List<Runnable> calls) {
+        // The first call of each protocol loads its classes, however long that takes.
+        calls.stream().limit(2).forEach(Runnable::run);
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        for (Runnable call : Iterables.limit(Iterables.cycle(calls), MAX_CALL_COUNT)) {
+            call.run();
+            if (stopwatch.elapsed().compareTo(MAX_DURATION) > 0) {
+                return;
+            }
+        }
+    }
+
+    private static BlockingWebClient createClient(
+            ClientFactory factory, SessionProtocol protocol, ClientPort port, Credentials credentials) {
+        return WebClient.builder(protocol, Endpoint.of("127.0.0.1", port.getPort()))
+                .factory(factory)
+                .setHeader(HttpHeaderNames.AUTHORIZATION, Authorizer.BEARER_PREFIX + credentials.getToken(Role.SCORE))
+                .writeTimeout(CALL_TIMEOUT)
+                .responseTimeout(CALL_TIMEOUT)
+                .build()
+                .blocking();
+    }
+
+    // A gRPC error has status 200 and no content.
+    private static void checkResponse(AggregatedHttpResponse response) {
+        if (!response.status().isSuccess() || response.content().isEmpty()) {
+            throw new IllegalStateException(
+                    "a warm-up call failed: " + response.headers() + " " + response.contentUtf8());
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.trimfan.root.api;
+
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpObject;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.stream.SubscriptionOption;
+import io.netty.channel.EventLoop;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.reactivestreams.Subscriber;
+import org.reactivestreams.Subscription;
+
+/**
+ * Buffers one request body, within limits on its size, its upload time, and the bytes of all calls in progress.
+ * Armeria's own aggregation has no shared limit. Used only on the connection's event loop.
+ */
+final class BodyReader implements Subscriber<HttpObject> {
+    private final CompletableFuture<byte[]> body = new CompletableFuture<>();
+    private final List<HttpData> chunks = new ArrayList<>();
+    private final HttpRequest request;
+    private final Semaphore byteBudget;
+    private int byteCount;
+
+    BodyReader(HttpRequest request, Semaphore byteBudget) {
+        this.request = request;
+        this.byteBudget = byteBudget;
+    }
+
+    CompletableFuture<byte[]> readBody(EventLoop eventLoop) {
+        if (request.headers().contentLength() > ApiLimits.MAX_BODY_BYTES) {
+            return CompletableFuture.failedFuture(createTooLargeError());
+        }
+        Future<?> timeout = eventLoop.schedule(
+                () -> failRead(new TrimfanException(
+                        Code.DEADLINE_EXCEEDED,
+                        "the request body was incomplete after %d s, at %d bytes",
+                        ApiLimits.BODY_TIMEOUT.toSeconds(),
+                        byteCount)),
+                ApiLimits.BODY_TIMEOUT.toNanos(),
+                TimeUnit.NANOSECONDS);
+        request.subscribe(this, eventLoop, SubscriptionOption.WITH_POOLED_OBJECTS);
+        return body.whenComplete((_, _) -> timeout.cancel(false));
+    }
+
+    /** Returns the body's bytes to the budget. They count until the call ends, since its decoded form is as large. */
+    void releaseBudget() {
+        byteBudget.release(byteCount);
+    }
+
+    @Override
+    public void onSubscribe(Subscription subscription) {
+        subscription.request(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void onNext(HttpObject object) {
+        if (!(object instanceof HttpData chunk)) {
+            return;
+        }
+        if (body.isDone()) {
+            chunk.close();
+            return;
+        }
+        chunks.add(chunk);
+        if (chunk.length() > ApiLimits.MAX_BODY_BYTES - byteCount) {
+            failRead(createTooLargeError());
+        } else if (byteBudget.tryAcquire(chunk.length())) {
+            byteCount += chunk.length();
+        } else {
+            failRead(new TrimfanException(
+                    Code.RESOURCE_EXHAUSTED,
+                    "the requests in progress have reached the limit of %d bytes; retry later",
+                    ApiLimits.MAX_BUFFERED_BYTES));
+        }
+    }
+
+    @Override
+    public void onComplete() {
+        if (body.isDone()) {
+            return;
+        }
+        byte[] bytes = new byte[byteCount];
+        int offset = 0;
+        for (HttpData chunk : chunks) {
+            chunk.byteBuf().readBytes(bytes, offset, chunk.length());
+            offset += chunk.length();
+        }
+        releaseChunks();
+        body.complete(bytes);
+    }
+
+    @Override
+    public void onError(Throwable cause) {
+        failRead(new TrimfanException(Code.INVALID_ARGUMENT, cause, "the request was aborted at %d bytes", byteCount));
+    }
+
+    private void failRead(TrimfanException error) {
+        releaseChunks();
+        body.completeExceptionally(error);
+    }
+
+    private void releaseChunks() {
+        chunks.forEach(HttpData::close);
+        chunks.clear();
+    }
+
+    private static TrimfanException createTooLargeError() {
+        return new TrimfanException(
+                Code.TOO_LARGE, "the request body exceeds the limit of %d bytes", ApiLimits.MAX_BODY_BYTES);
+    }
+}

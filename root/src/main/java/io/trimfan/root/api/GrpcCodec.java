@@ -1,0 +1,220 @@
+package io.trimfan.root.api;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaders;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
+import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
+import io.grpc.Status;
+import io.netty.buffer.ByteBufAllocator;
+import io.trimfan.api.v1.DeleteEntitiesRequest;
+import io.trimfan.api.v1.DeleteEntitiesResponse;
+import io.trimfan.api.v1.EntityScope;
+import io.trimfan.api.v1.ScoreRequest;
+import io.trimfan.api.v1.WriteFeaturesRequest;
+import io.trimfan.api.v1.WriteFeaturesResponse;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.column.Column;
+import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.root.scoring.ScoreResult;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Unary gRPC calls: one length-prefixed protobuf message each way, and the status in the trailers. */
+enum GrpcCodec implements ApiCodec {
+    INSTANCE;
+
+    static final MediaType CONTENT_TYPE = MediaType.create("application", "grpc");
+    /** A compression flag, and the message's length as a big-endian int. */
+    static final int PREFIX_BYTES = 5;
+
+    private static final int MAX_TIMEOUT_DIGITS = 8;
+    private static final ResponseHeaders RESPONSE_HEADERS =
+            ResponseHeaders.builder(HttpStatus.OK).contentType(CONTENT_TYPE).build();
+    private static final HttpHeaders OK_TRAILERS = HttpHeaders.builder()
+            .addInt(GrpcHeaderNames.GRPC_STATUS, Status.Code.OK.value())
+            .endOfStream(true)
+            .build();
+
+    @Override
+    public String getProtocolName() {
+        return "grpc";
+    }
+
+    @Override
+    public String getPath(ApiMethod method) {
+        return "/" + method.grpcMethod().getFullMethodName();
+    }
+
+    @Override
+    public @Nullable Duration findTimeout(RequestHeaders headers) {
+        String text = headers.get(GrpcHeaderNames.GRPC_TIMEOUT, "");
+        if (text.isEmpty()) {
+            return null;
+        }
+        int digitCount = text.length() - 1;
+        Integer amount = digitCount <= MAX_TIMEOUT_DIGITS ? Ints.tryParse(text.substring(0, digitCount)) : null;
+        ChronoUnit unit = switch (text.charAt(digitCount)) {
+            case 'n' -> ChronoUnit.NANOS;
+            case 'u' -> ChronoUnit.MICROS;
+            case 'm' -> ChronoUnit.MILLIS;
+            case 'S' -> ChronoUnit.SECONDS;
+            case 'M' -> ChronoUnit.MINUTES;
+            case 'H' -> ChronoUnit.HOURS;
+            default -> null;
+        };
+        if (amount == null || amount < 0 || unit == null) {
+            throw invalidArgument("grpc-timeout='%.30s', expected up to 8 digits and one of the units HMSmun", text);
+        }
+        return Duration.of(amount, unit);
+    }
+
+    @Override
+    public ScoreArguments decodeScoreRequest(byte[] body, FeatureResolver resolver) {
+        ScoreRequest request = parseMessage(body, ScoreRequest.parser());
+        int candidateCount = request.getCandidateIdsCount();
+        ScoreArguments.checkCandidateCount(candidateCount);
+        InlineFeatures.Builder features = new InlineFeatures.Builder(candidateCount);
+        request.getFeaturesMap().forEach((name, column) -> {
+            Feature feature = resolver.resolveFeature(name);
+            if (feature != null) {
+                features.addColumn(ColumnDecoder.decodeColumn(feature, column, features.getRowCount(feature)));
+            }
+        });
+        return new ScoreArguments(
+                request.getUserId(),
+                copyLongs(candidateCount, request::getCandidateIds),
+                features.build(),
+                request.getDeadlineMs() == 0
+                        ? ScoreArguments.DEFAULT_DEADLINE_MILLIS
+                        : Integer.toUnsignedLong(request.getDeadlineMs()),
+                request.getPartitionsList(),
+                request.getModelsList(),
+                request.getDebug());
+    }
+
+    @Override
+    public HttpResponse encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
+        return toResponse(HttpData.wrap(ScoreProtobufWriter.writeResponse(result, debugInputs, allocator)));
+    }
+
+    @Override
+    public WriteBatch decodeWriteRequest(byte[] body, Catalog catalog) {
+        WriteFeaturesRequest request = parseMessage(body, WriteFeaturesRequest.parser());
+        ApiLimits.checkCount("ids", request.getIdsCount(), ApiLimits.MAX_ENTITY_COUNT);
+        WriteBatch batch = new WriteBatch(catalog, toScope(request.getScope()), request.getGroupsList());
+        Map<WriteBatch.Field, Column> columns = new LinkedHashMap<>();
+        request.getFeaturesMap().forEach((name, column) -> {
+            WriteBatch.Field field = batch.getField(name);
+            columns.put(field, ColumnDecoder.decodeColumn(field.feature(), column, request.getIdsCount()));
+        });
+        try {
+            for (int row = 0; row < request.getIdsCount(); row++) {
+                for (Map.Entry<WriteBatch.Field, Column> entry : columns.entrySet()) {
+                    entry.getKey().setValue(entry.getValue().getValue(row));
+                }
+                batch.finishRow(request.getIds(row));
+            }
+        } catch (TrimfanException e) {
+            throw batch.addRowIndex(e);
+        }
+        return batch;
+    }
+
+    @Override
+    public HttpResponse encodeWriteResponse(long[] revisions) {
+        return toResponse(frameMessage(WriteFeaturesResponse.newBuilder()
+                .addAllRevisions(Longs.asList(revisions))
+                .build()));
+    }
+
+    @Override
+    public DeleteBatch decodeDeleteRequest(byte[] body) {
+        DeleteEntitiesRequest request = parseMessage(body, DeleteEntitiesRequest.parser());
+        ApiLimits.checkCount("ids", request.getIdsCount(), ApiLimits.MAX_ENTITY_COUNT);
+        return new DeleteBatch(toScope(request.getScope()), copyLongs(request.getIdsCount(), request::getIds));
+    }
+
+    @Override
+    public HttpResponse encodeDeleteResponse(int deletedCount) {
+        return toResponse(frameMessage(DeleteEntitiesResponse.newBuilder()
+                .setDeletedCount(deletedCount)
+                .build()));
+    }
+
+    @Override
+    public HttpResponse encodeError(ApiError error) {
+        return HttpResponse.of(RESPONSE_HEADERS.toBuilder()
+                .addInt(GrpcHeaderNames.GRPC_STATUS, error.grpcCode().value())
+                .add(GrpcHeaderNames.GRPC_MESSAGE, StatusMessageEscaper.escape(error.message()))
+                .endOfStream(true)
+                .build());
+    }
+
+    static HttpData frameMessage(Message message) {
+        byte[] bytes = message.toByteArray();
+        return HttpData.wrap(writePrefix(ByteBuffer.allocate(PREFIX_BYTES + bytes.length), bytes.length)
+                .put(bytes)
+                .array());
+    }
+
+    static ByteBuffer writePrefix(ByteBuffer output, int messageSize) {
+        return output.put((byte) 0).putInt(messageSize);
+    }
+
+    private static HttpResponse toResponse(HttpData framedMessage) {
+        return HttpResponse.of(RESPONSE_HEADERS, framedMessage, OK_TRAILERS);
+    }
+
+    private static <T> T parseMessage(byte[] body, Parser<T> parser) {
+        int messageSize = body.length - PREFIX_BYTES;
+        if (messageSize < 0 || ByteBuffer.wrap(body).getInt(1) != messageSize) {
+            throw invalidArgument("the body of %d bytes is not exactly one gRPC message", body.length);
+        }
+        if (body[0] != 0) {
+            throw invalidArgument("the message is compressed, expected grpc-encoding=identity");
+        }
+        try {
+            return parser.parseFrom(body, PREFIX_BYTES, messageSize);
+        } catch (InvalidProtocolBufferException e) {
+            throw new TrimfanException(Code.INVALID_ARGUMENT, e, "the message is invalid: %s", e.getMessage());
+        }
+    }
+
+    private static Scope toScope(EntityScope scope) {
+        return switch (scope) {
+            case ENTITY_SCOPE_USER -> Scope.USER;
+            case ENTITY_SCOPE_CANDIDATE -> Scope.CANDIDATE;
+            case ENTITY_SCOPE_UNSPECIFIED, UNRECOGNIZED ->
+                throw invalidArgument("scope=%s, expected ENTITY_SCOPE_USER or ENTITY_SCOPE_CANDIDATE", scope);
+        };
+    }
+
+    private static long[] copyLongs(int count, IntToLongFunction valueByIndex) {
+        long[] values = new long[count];
+        Arrays.setAll(values, valueByIndex);
+        return values;
+    }
+}

@@ -1,0 +1,101 @@
+package io.trimfan.root.api;
+
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.ServerCacheControl;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.file.HttpFile;
+import com.linecorp.armeria.server.grpc.GrpcHealthCheckService;
+import com.linecorp.armeria.server.grpc.GrpcService;
+import com.linecorp.armeria.server.healthcheck.SettableHealthChecker;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.trimfan.api.v1.FeaturesGrpc;
+import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.core.Json;
+import io.trimfan.node.Metrics;
+import io.trimfan.node.Role;
+import io.trimfan.root.scoring.ScoringService;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** The read-only endpoints for operators and their tools: health, metrics, status, and gRPC reflection. */
+record OperatorRoutes(
+        ScoringService service, BooleanSupplier readiness, Authorizer authorizer, PrometheusMeterRegistry registry) {
+    private static final long HEALTH_POLL_MILLIS = 50;
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
+
+    void addHttpRoutes(ServerBuilder builder) {
+        builder.service("/health/live", (_, _) -> HttpResponse.of("live\n"));
+        builder.service(
+                "/health/ready",
+                (_, _) -> readiness.getAsBoolean()
+                        ? HttpResponse.of("ready\n")
+                        : HttpResponse.of(HttpStatus.SERVICE_UNAVAILABLE, MediaType.PLAIN_TEXT_UTF_8, "not ready\n"));
+        builder.route()
+                .get("/metrics")
+                .build((context, _) -> HttpResponse.of(
+                        () -> HttpResponse.of(MediaType.parse(Metrics.CONTENT_TYPE), registry.scrape()),
+                        context.blockingTaskExecutor()));
+        builder.route().get("/v1/status").build(this::serveStatus);
+        addPageAsset(builder, "/", "status.html", MediaType.HTML_UTF_8);
+        addPageAsset(builder, "/status.css", "status.css", MediaType.CSS_UTF_8);
+        addPageAsset(builder, "/status.js", "status.js", MediaType.TEXT_JAVASCRIPT_UTF_8);
+    }
+
+    private HttpResponse serveStatus(ServiceRequestContext context, HttpRequest request) {
+        ApiError refusal = authorizer.findRefusal(request.headers(), Role.SCORE);
+        if (refusal != null) {
+            return JsonCodec.INSTANCE.encodeError(refusal);
+        }
+        return HttpResponse.of(
+                () -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, Json.toBytes(service.getStatus())),
+                context.blockingTaskExecutor());
+    }
+
+    private static void addPageAsset(ServerBuilder builder, String path, String resourceName, MediaType mediaType) {
+        HttpFile file = HttpFile.builder(OperatorRoutes.class.getClassLoader(), "io/trimfan/root/api/" + resourceName)
+                .contentType(mediaType)
+                .cacheControl(ServerCacheControl.REVALIDATED)
+                .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+                .build();
+        builder.service(path, file.asService());
+    }
+
+    /** {@code scheduler} polls the readiness for the clients that watch it, until it shuts down. */
+    void addGrpcRoutes(ServerBuilder builder, ScheduledExecutorService scheduler) {
+        SettableHealthChecker health = new SettableHealthChecker(readiness.getAsBoolean());
+        var _ = scheduler.scheduleWithFixedDelay(
+                () -> health.setHealthy(readiness.getAsBoolean()), 0, HEALTH_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        GrpcService grpcService = GrpcService.builder()
+                .addService(GrpcHealthCheckService.builder()
+                        .checkers(health)
+                        .serviceCheckers(ScoringGrpc.SERVICE_NAME, health)
+                        .serviceCheckers(FeaturesGrpc.SERVICE_NAME, health)
+                        .build())
+                .addService(ProtoReflectionServiceV1.newInstance())
+                // These two only give reflection their descriptors. UnaryEndpoint serves their routes.
+                .addService(new ScoringGrpc.ScoringImplBase() {})
+                .addService(new FeaturesGrpc.FeaturesImplBase() {})
+                .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+                .build();
+        grpcService.routes().stream()
+                .filter(route -> route.patternString().startsWith("/grpc."))
+                .forEach(route -> builder.service(route, grpcService));
+        // Many clients know only v1alpha, whose messages are the same on the wire.
+        builder.service(GrpcService.builder()
+                .addService(
+                        "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
+                        ProtoReflectionServiceV1.newInstance(),
+                        ServerReflectionGrpc.getServerReflectionInfoMethod())
+                .build());
+    }
+}

@@ -1,0 +1,136 @@
+package io.trimfan.root.api;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufOutputStream;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.root.scoring.MissingPartition;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.root.scoring.ScoreResult;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** Serializes the response of {@code POST /v1/score}. */
+final class ScoreJsonWriter {
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+            .build();
+    // Estimates for the buffer's first size; it grows if they are too low.
+    private static final int BYTES_PER_SCORE = 12;
+    private static final int BYTES_PER_REVISION = 22;
+    private static final int BYTES_PER_OBJECT = 256;
+
+    private ScoreJsonWriter() {}
+
+    /** The caller owns the returned buffer. */
+    static ByteBuf writeResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
+        int candidateCount = result.snapshot().getCandidateCount();
+        ByteBuf buffer = allocator.directBuffer(BYTES_PER_OBJECT
+                + candidateCount * BYTES_PER_REVISION
+                + result.results().size() * (BYTES_PER_OBJECT + candidateCount * BYTES_PER_SCORE));
+        OutputStream output = new ByteBufOutputStream(buffer);
+        try {
+            try (JsonGenerator json = FACTORY.createGenerator(output)) {
+                writeResult(json, result, debugInputs);
+            }
+            return buffer.retain();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            buffer.release();
+        }
+    }
+
+    private static void writeResult(JsonGenerator json, ScoreResult result, List<String> debugInputs)
+            throws IOException {
+        json.writeStartObject();
+        json.writeStringField("request_id", result.requestId());
+        json.writeBooleanField("complete", result.isComplete());
+        json.writeArrayFieldStart("results");
+        for (PartitionResult partition : result.results()) {
+            writePartition(json, partition);
+        }
+        json.writeEndArray();
+        json.writeArrayFieldStart("missing_partitions");
+        for (MissingPartition missing : result.missingPartitions()) {
+            json.writeStartObject();
+            json.writeStringField("partition", missing.partition());
+            json.writeStringField("reason", missing.reason().name());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        writeRevisions(json, result.snapshot());
+        writeColdStart(json, result);
+        if (!debugInputs.isEmpty()) {
+            json.writeArrayFieldStart("debug_inputs");
+            for (String row : debugInputs) {
+                json.writeRawValue(row);
+            }
+            json.writeEndArray();
+        }
+        json.writeEndObject();
+    }
+
+    private static void writePartition(JsonGenerator json, PartitionResult partition) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("partition", partition.partition());
+        json.writeStringField("model", partition.model());
+        json.writeStringField("version", partition.version());
+        json.writeStringField("signature_id", partition.signatureId().toString());
+        json.writeStringField("leaf_id", partition.leafId());
+        json.writeArrayFieldStart("scores");
+        for (float score : partition.scores()) {
+            if (Float.isNaN(score)) {
+                json.writeNull();
+            } else {
+                json.writeNumber(score);
+            }
+        }
+        json.writeEndArray();
+        json.writeArrayFieldStart("unscored");
+        for (Unscored unscored : partition.unscored()) {
+            json.writeStartObject();
+            json.writeNumberField("index", unscored.index());
+            json.writeStringField("reason", unscored.reason().name());
+            json.writeStringField("feature", unscored.feature());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeEndObject();
+    }
+
+    private static void writeRevisions(JsonGenerator json, FeatureSnapshot snapshot) throws IOException {
+        json.writeFieldName("user_revision");
+        writeRevision(json, snapshot.user().getRevision(0));
+        json.writeArrayFieldStart("candidate_revisions");
+        for (int index = 0; index < snapshot.getCandidateCount(); index++) {
+            writeRevision(json, snapshot.candidates().getRevision(index));
+        }
+        json.writeEndArray();
+    }
+
+    private static void writeRevision(JsonGenerator json, long revision) throws IOException {
+        if (revision == 0) {
+            json.writeNull();
+        } else {
+            json.writeString(Long.toString(revision));
+        }
+    }
+
+    private static void writeColdStart(JsonGenerator json, ScoreResult result) throws IOException {
+        if (result.isColdStartUser()) {
+            json.writeBooleanField("user_cold_start", true);
+        }
+        int[] indexes = result.findColdStartCandidates().stream().toArray();
+        if (indexes.length > 0) {
+            json.writeFieldName("cold_start_indexes");
+            json.writeArray(indexes, 0, indexes.length);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.trimfan.root.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.linecorp.armeria.common.ExchangeType;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.server.AbstractHttpService;
+import com.linecorp.armeria.server.RoutingContext;
+import com.linecorp.armeria.server.ServiceOptions;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/**
+ * Serves one method over one protocol: authorizes, admits, buffers the body, executes, and records metrics.
+ *
+ * <p>gRPC calls take this path too, instead of generated service stubs, which buffer and parse a message before the
+ * service can refuse it. See journal/client-api.md.
+ */
+final class UnaryEndpoint extends AbstractHttpService {
+    // Decoding a larger body would delay the event loop's other connections by milliseconds.
+    private static final int MAX_EVENT_LOOP_BODY_BYTES = 256 << 10;
+
+    private static final ServiceOptions OPTIONS = ServiceOptions.builder()
+            // BodyReader, the scoring deadline and the feature store enforce these two limits.
+            .maxRequestLength(0)
+            .requestTimeoutMillis(0)
+            // Some clients discard a refusal if its stream is reset while they are still uploading.
+            .closeHttp2StreamDelayMillis(ApiLimits.BODY_TIMEOUT.toMillis())
+            .build();
+
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 5, 10, 25, 50, 80, 120, 250, 1_000, 5_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private final ApiMethod method;
+    private final ApiCodec codec;
+    private final Authorizer authorizer;
+    private final Semaphore byteBudget;
+    private final Timer latencyTimer;
+    private final Function<String, Counter> errorCounterFactory;
+    private final Map<String, Counter> errorCounters = new ConcurrentHashMap<>();
+
+    UnaryEndpoint(
+            ApiMethod method, ApiCodec codec, Authorizer authorizer, Semaphore byteBudget, MeterRegistry registry) {
+        this.method = method;
+        this.codec = codec;
+        this.authorizer = authorizer;
+        this.byteBudget = byteBudget;
+        Tags tags = Tags.of(
+                "method", requireNonNull(method.grpcMethod().getBareMethodName()), "protocol", codec.getProtocolName());
+        latencyTimer = Timer.builder("trimfan.api.call")
+                .description("Successful calls, from their headers until the response is encoded")
+                .tags(tags)
+                .serviceLevelObjectives(LATENCY_BUCKETS)
+                .register(registry);
+        errorCounterFactory = code -> Counter.builder("trimfan.api.errors")
+                .description("Calls that were refused or failed")
+                .tags(tags.and("code", code))
+                .register(registry);
+    }
+
+    @Override
+    public ServiceOptions options() {
+        return OPTIONS;
+    }
+
+    @Override
+    public ExchangeType exchangeType(RoutingContext routingContext) {
+        return ExchangeType.REQUEST_STREAMING;
+    }
+
+    @Override
+    protected HttpResponse doPost(ServiceRequestContext context, HttpRequest request) {
+        ApiError refusal = authorizer.findRefusal(request.headers(), method.role());
+        return switch (refusal != null ? refusal : method.handler().admitCall(context, codec)) {
+            case ApiError error -> reportError(error);
+            case Admission.Admitted call -> HttpResponse.of(executeCall(context, request, call));
+        };
+    }
+
+    private CompletableFuture<HttpResponse> executeCall(
+            ServiceRequestContext context, HttpRequest request, Admission.Admitted call) {
+        long startNanos = System.nanoTime();
+        BodyReader reader = new BodyReader(request, byteBudget);
+        return reader.readBody(context.eventLoop().withoutContext())
+                .thenCompose(body -> body.length <= MAX_EVENT_LOOP_BODY_BYTES
+                        ? call.bodyHandler().apply(body)
+                        : CompletableFuture.completedFuture(body)
+                                .thenComposeAsync(call.bodyHandler(), context.blockingTaskExecutor()))
+                .handle((response, failure) -> {
+                    reader.releaseBudget();
+                    call.permitReleaser().run();
+                    if (failure != null) {
+                        return reportError(ApiError.of(failure));
+                    }
+                    latencyTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+                    return response;
+                });
+    }
+
+    private HttpResponse reportError(ApiError error) {
+        errorCounters.computeIfAbsent(error.code(), errorCounterFactory).increment();
+        return codec.encodeError(error);
+    }
+}
