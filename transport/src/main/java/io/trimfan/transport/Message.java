@@ -71,15 +71,7 @@ public sealed interface Message {
             int rowCount,
             int requiredBytes,
             Payload payload)
-            implements Message {
-        public static final int MAX_ROW_COUNT = 1 << 20;
-
-        public ScoreRequest {
-            if (rowCount < 0 || rowCount > MAX_ROW_COUNT) {
-                throw new ProtocolException("rowCount=%d, expected 0 to %d", rowCount, MAX_ROW_COUNT);
-            }
-        }
-    }
+            implements Message {}
 
     /** The scores of a request, with the version that computed them and that version's signature. */
     @SuppressWarnings("ArrayRecordComponent") // Boxed scores would cost an allocation per candidate.

@@ -1,0 +1,69 @@
+package io.trimfan.leaf;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.node.VersionMeters;
+import io.trimfan.transport.Message;
+import io.trimfan.transport.Message.Ping;
+import io.trimfan.transport.Message.RejectionReason;
+import io.trimfan.transport.Message.ScoreRequest;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** A leaf's counters. */
+public final class LeafMetrics {
+    private final Counter receivedBytes;
+    private final Counter heartbeatBytes;
+    private final Counter requiredBytes;
+    private final Counter signatureMismatches;
+    private final Counter protocolErrors;
+    private final Map<RejectionReason, Counter> rejections = new EnumMap<>(RejectionReason.class);
+    private final VersionMeters<VersionCounters> versionCounters;
+
+    private record VersionCounters(Counter requests, Counter candidates, Counter seconds) {}
+
+    public LeafMetrics(MeterRegistry registry) {
+        receivedBytes = registry.counter("trimfan.leaf.received.bytes");
+        heartbeatBytes = registry.counter("trimfan.leaf.heartbeat.bytes");
+        requiredBytes = registry.counter("trimfan.leaf.required.bytes");
+        protocolErrors = registry.counter("trimfan.leaf.protocol.errors");
+        signatureMismatches = registry.counter("trimfan.leaf.rejections", "reason", "SIGNATURE_MISMATCH");
+        for (RejectionReason reason : RejectionReason.values()) {
+            rejections.put(reason, registry.counter("trimfan.leaf.rejections", "reason", reason.name()));
+        }
+        versionCounters = new VersionMeters<>(
+                registry,
+                tags -> new VersionCounters(
+                        registry.counter("trimfan.leaf.scored.requests", tags),
+                        registry.counter("trimfan.leaf.scored.candidates", tags),
+                        registry.counter("trimfan.leaf.scoring.seconds", tags)));
+    }
+
+    void recordFrame(Message message, int frameLength) {
+        (message instanceof Ping ? heartbeatBytes : receivedBytes).increment(frameLength);
+        if (message instanceof ScoreRequest request) {
+            requiredBytes.increment(request.requiredBytes());
+        }
+    }
+
+    void recordScores(ModelVersion name, int rowCount, long elapsedNanos) {
+        VersionCounters counters = versionCounters.getMeters(name.model(), name.version());
+        counters.requests.increment();
+        counters.candidates.increment(rowCount);
+        counters.seconds.increment(elapsedNanos / 1e9);
+    }
+
+    void recordRejection(RejectionReason reason) {
+        requireNonNull(rejections.get(reason)).increment();
+    }
+
+    void recordSignatureMismatch() {
+        signatureMismatches.increment();
+    }
+
+    void recordProtocolError() {
+        protocolErrors.increment();
+    }
+}

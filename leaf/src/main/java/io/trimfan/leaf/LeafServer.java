@@ -1,0 +1,135 @@
+package io.trimfan.leaf;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.node.AdminServer;
+import io.trimfan.node.Metrics;
+import io.trimfan.node.NodeOptions;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.transport.LeafIdentity;
+import io.trimfan.transport.Message.DesiredState;
+import io.trimfan.transport.netty.EventLoops;
+import io.trimfan.transport.netty.LinkServer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leaf process: connects the model manager and the sessions to the registry, to sockets and to real threads. */
+public final class LeafServer implements AutoCloseable {
+    private static final Logger logger = LoggerFactory.getLogger(LeafServer.class);
+
+    private final LeafOptions options;
+    private final NodeOptions node;
+    private final PrometheusMeterRegistry meterRegistry = Metrics.createRegistry();
+    private final LeafMetrics metrics = new LeafMetrics(meterRegistry);
+    private final ExecutorService loaderThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("model-loader").daemon().factory());
+    private final AdminServer adminServer;
+    private final EventLoops eventLoops;
+    private final RegistryClient registry;
+    private volatile @Nullable ModelManager models;
+    private volatile @Nullable LeafRecord publishedRecord;
+
+    /** Starts the health endpoints, which report the leaf as not ready. */
+    public LeafServer(LeafOptions options) {
+        this.options = options;
+        node = options.node();
+        adminServer =
+                AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
+        eventLoops = new EventLoops("scorer", node.threadCount());
+        registry = RegistryClient.connect(node.registry(), node.credentials());
+    }
+
+    /** Blocks until the registry has been read, then starts listening and loading. */
+    public void start() {
+        CompletableFuture<ModelManager> createdManager = new CompletableFuture<>();
+        registry.watchPartition(options.partition(), state -> {
+            if (!createdManager.isDone()) {
+                LeafIdentity identity = new LeafIdentity(state.clusterId(), options.partition(), node.id());
+                createdManager.complete(
+                        new ModelManager(identity, eventLoops.getSchedulers().getFirst(), this::loadModel));
+            }
+            createdManager
+                    .join()
+                    .updateDesiredState(DesiredState.of(state.topology(), state.deployments(), options.partition()));
+        });
+        if (node.warmUp()) {
+            LeafWarmUp.warmUp();
+        }
+        logger.info("Reading the registry at {}", node.registry());
+        ModelManager manager = createdManager.join();
+        models = manager;
+        int port = LinkServer.listen(
+                eventLoops,
+                node.bindAddress(),
+                node.credentials().getTls(),
+                () -> new LeafSession(manager, node.credentials(), metrics));
+        Runnable publisher = () -> publishRecord(manager.getState(), node.resolveAdvertisedAddress(port));
+        manager.addListener(publisher);
+        eventLoops.getSchedulers().getFirst().execute(publisher);
+    }
+
+    /** Tells the roots to stop sending, answers the frames already on their way, and stops. */
+    @Override
+    public void close() {
+        ModelManager manager = models;
+        if (manager != null && manager.getState().activeModel() != null) {
+            manager.withdraw();
+            Uninterruptibles.sleepUninterruptibly(ModelManager.DRAIN_PERIOD);
+        }
+        registry.close();
+        loaderThread.shutdownNow();
+        eventLoops.close();
+        adminServer.close();
+    }
+
+    private boolean isReady() {
+        LeafRecord current = publishedRecord;
+        return current != null && current.ready();
+    }
+
+    private CompletableFuture<LoadedModel> loadModel(ModelVersion name) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    LoadedModel model =
+                            LoadedModel.importArtifact(registry.fetchArtifact(name.model(), name.version()));
+                    if (node.warmUp()) {
+                        model.warmUp();
+                    }
+                    return model;
+                },
+                loaderThread);
+    }
+
+    private void publishRecord(ServingState state, HostAndPort address) {
+        LoadedModel model = state.activeModel();
+        Topology topology = state.desiredState().topology();
+        boolean idle =
+                topology.partitions().contains(options.partition()) && topology.findModel(options.partition()) == null;
+        String error = topology.partitions().contains(options.partition())
+                ? state.error()
+                : "partition '%s' does not exist; 'trimfan partition add' creates it".formatted(options.partition());
+        LeafRecord current = new LeafRecord(
+                node.id(),
+                options.partition(),
+                address.toString(),
+                HostAndPort.fromParts(address.getHost(), adminServer.getPort()).toString(),
+                model != null || idle,
+                model == null ? null : model.getName().model(),
+                model == null ? null : model.getName().version(),
+                model == null ? null : model.getSignature().getId(),
+                state.loadedVersions(),
+                error);
+        if (!current.equals(publishedRecord)) {
+            logger.info("{}", current);
+            registry.registerLeaf(current);
+            publishedRecord = current;
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package io.trimfan.leaf;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.node.Credentials;
+import io.trimfan.node.Role;
+import io.trimfan.transport.Link;
+import io.trimfan.transport.LinkListener;
+import io.trimfan.transport.Message;
+import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.Message.DesiredState;
+import io.trimfan.transport.Message.Hello;
+import io.trimfan.transport.Message.Ping;
+import io.trimfan.transport.Message.Refusal;
+import io.trimfan.transport.Message.Rejection;
+import io.trimfan.transport.Message.RejectionReason;
+import io.trimfan.transport.Message.ScoreReply;
+import io.trimfan.transport.Message.ScoreRequest;
+import io.trimfan.transport.Message.SignatureMismatch;
+import io.trimfan.transport.Message.UnionDefinition;
+import io.trimfan.transport.Message.Welcome;
+import io.trimfan.transport.Message.Withdrawal;
+import io.trimfan.transport.ProtocolException;
+import io.trimfan.transport.Scheduler;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leaf's end of one connection: the handshake, announcements, and the check and scoring of each frame. */
+public final class LeafSession implements LinkListener {
+    private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+    /** A live root sends a heartbeat every few seconds, so a longer silence means that its machine is gone. */
+    private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+    private static final Logger logger = LoggerFactory.getLogger(LeafSession.class);
+
+    private final ModelManager models;
+    private final Credentials credentials;
+    private final LeafMetrics metrics;
+    private final QueueDelayEstimator queueDelay = new QueueDelayEstimator();
+    private Runnable unsubscribe = () -> {};
+    private @Nullable Link link;
+    private Scheduler.@Nullable ScheduledTask idleCheck;
+    private boolean idle = true;
+    private @Nullable ServingState announcedState;
+    private @Nullable Signature unionSignature;
+    private @Nullable Signature signatureWithinUnion;
+
+    public LeafSession(ModelManager models, Credentials credentials, LeafMetrics metrics) {
+        this.models = models;
+        this.credentials = credentials;
+        this.metrics = metrics;
+    }
+
+    @Override
+    public void onOpen(Link openedLink) {
+        link = openedLink;
+        idleCheck = openedLink.getScheduler().schedule(HANDSHAKE_TIMEOUT_NANOS, this::closeIfIdle);
+    }
+
+    @Override
+    public void onMessage(Message message, int frameLength) {
+        idle = false;
+        metrics.recordFrame(message, frameLength);
+        ServingState state = announcedState;
+        if (state == null) {
+            handleHello(message);
+            return;
+        }
+        switch (message) {
+            case ScoreRequest request -> getLink().send(answerRequest(request, state));
+            case Ping ping -> {
+                queueDelay.recordFrame(ping.sentNanos(), getNanoTime());
+                getLink().send(ping);
+            }
+            case DesiredState desiredState -> models.updateDesiredState(desiredState);
+            case UnionDefinition definition -> {
+                unionSignature = definition.signature();
+                signatureWithinUnion = null;
+            }
+            default ->
+                throw new ProtocolException(
+                        "a leaf does not accept %s", message.getClass().getSimpleName());
+        }
+    }
+
+    @Override
+    public void onClose(@Nullable Throwable cause) {
+        unsubscribe.run();
+        if (idleCheck != null) {
+            idleCheck.cancel();
+        }
+        if (cause != null && !(cause instanceof IOException)) {
+            metrics.recordProtocolError();
+            logger.warn("Closed a root's connection: {}", cause.toString());
+        }
+    }
+
+    private void handleHello(Message message) {
+        if (!(message instanceof Hello hello)) {
+            throw new ProtocolException(
+                    "the first message is %s, expected Hello",
+                    message.getClass().getSimpleName());
+        }
+        int protocolVersion = Math.min(hello.maxProtocolVersion(), Message.MAX_PROTOCOL_VERSION);
+        if (!credentials.isAuthorized(Role.NODE, hello.token())) {
+            refuseConnection("the node token is wrong");
+        } else if (protocolVersion < Math.max(hello.minProtocolVersion(), Message.MIN_PROTOCOL_VERSION)) {
+            refuseConnection("the leaf speaks protocol versions %d to %d"
+                    .formatted(Message.MIN_PROTOCOL_VERSION, Message.MAX_PROTOCOL_VERSION));
+        } else if (!models.getIdentity().equals(hello.leaf())) {
+            refuseConnection("the address belongs to " + models.getIdentity());
+        } else {
+            getLink().send(new Welcome(protocolVersion, models.getIdentity()));
+            unsubscribe = models.addListener(() -> getLink().getScheduler().execute(this::announceState));
+            announceState();
+        }
+    }
+
+    private void refuseConnection(String reason) {
+        getLink().send(new Refusal(reason));
+        getLink().close();
+    }
+
+    private void announceState() {
+        ServingState previous = announcedState;
+        ServingState state = models.getState();
+        announcedState = state;
+        if (previous == null || state.desiredState().hasUpdateFor(previous.desiredState())) {
+            getLink().send(state.desiredState());
+        }
+        LoadedModel model = state.activeModel();
+        if (previous == null || !Objects.equals(model, previous.activeModel())) {
+            getLink()
+                    .send(
+                            model == null
+                                    ? new Withdrawal()
+                                    : new Announcement(
+                                            model.getName().model(),
+                                            model.getName().version(),
+                                            model.getSignature()));
+        }
+    }
+
+    private Message answerRequest(ScoreRequest request, ServingState state) {
+        long startNanos = getNanoTime();
+        if (queueDelay.recordFrame(request.sentNanos(), startNanos) > MICROSECONDS.toNanos(request.timeoutMicros())) {
+            return rejectRequest(request, RejectionReason.EXPIRED);
+        }
+        LoadedModel model = state.findModel(request.signatureId());
+        if (model != null) {
+            return scoreRequest(request, model, model.getSignature(), startNanos);
+        }
+        model = state.activeModel();
+        if (model == null) {
+            return rejectRequest(request, RejectionReason.NOT_SERVING);
+        }
+        Signature required = model.getSignature();
+        if (unionSignature != null
+                && unionSignature.getId().equals(request.signatureId())
+                && (required.equals(signatureWithinUnion) || unionSignature.containsAll(required))) {
+            signatureWithinUnion = required;
+            return scoreRequest(request, model, unionSignature, startNanos);
+        }
+        metrics.recordSignatureMismatch();
+        return new SignatureMismatch(request.requestId(), required);
+    }
+
+    private Message scoreRequest(ScoreRequest request, LoadedModel model, Signature payloadSignature, long startNanos) {
+        float[] scores = model.scorePayload(payloadSignature, request.payload().asSegment(), request.rowCount());
+        ModelVersion name = model.getName();
+        metrics.recordScores(name, scores.length, getNanoTime() - startNanos);
+        return new ScoreReply(
+                request.requestId(),
+                name.model(),
+                name.version(),
+                model.getSignature().getId(),
+                scores);
+    }
+
+    private Message rejectRequest(ScoreRequest request, RejectionReason reason) {
+        metrics.recordRejection(reason);
+        return new Rejection(request.requestId(), reason);
+    }
+
+    private void closeIfIdle() {
+        if (idle) {
+            getLink().close();
+        } else {
+            idle = true;
+            idleCheck = getLink().getScheduler().schedule(IDLE_TIMEOUT_NANOS, this::closeIfIdle);
+        }
+    }
+
+    private long getNanoTime() {
+        return getLink().getScheduler().getNanoTime();
+    }
+
+    private Link getLink() {
+        return requireNonNull(link);
+    }
+}

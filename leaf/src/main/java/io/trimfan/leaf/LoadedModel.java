@@ -1,0 +1,84 @@
+package io.trimfan.leaf;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.deployment.ModelArtifact;
+import io.trimfan.model.Model;
+import io.trimfan.model.importer.ModelImporter;
+import io.trimfan.model.vector.BatchScorer;
+import io.trimfan.model.vector.CompiledModel;
+import java.lang.foreign.MemorySegment;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A model version that is ready to score. Thread-safe: each thread gets its own scorer and scratch memory. */
+public final class LoadedModel {
+    private final ModelVersion name;
+    private final Signature signature;
+    private final CompiledModel compiledModel;
+    // Unlike a ThreadLocal, this lets the scratch memory be collected together with the model.
+    private final Map<Thread, ThreadScorer> scorers = new ConcurrentHashMap<>();
+
+    public LoadedModel(ModelVersion name, Model model) {
+        this.name = name;
+        signature = model.getSignature();
+        compiledModel = CompiledModel.compile(model);
+    }
+
+    /** Imports {@code artifact}, and derives its signature again rather than trusting the published one. */
+    static LoadedModel importArtifact(ModelArtifact artifact) {
+        Model model = ModelImporter.importModel(
+                artifact.content(), Catalog.of(artifact.signature().getFeatures()));
+        if (!model.getSignature().equals(artifact.signature())) {
+            throw new TrimfanException(
+                    Code.DATA_LOSS,
+                    "the artifact reads signature %s, but was published with %s",
+                    model.getSignature(),
+                    artifact.signature());
+        }
+        return new LoadedModel(new ModelVersion(artifact.model(), artifact.version()), model);
+    }
+
+    public ModelVersion getName() {
+        return name;
+    }
+
+    public Signature getSignature() {
+        return signature;
+    }
+
+    void warmUp() {
+        compiledModel.warmUp();
+    }
+
+    /** Validates and scores a payload laid out by {@code payloadSignature}, which must contain the model's. */
+    float[] scorePayload(Signature payloadSignature, MemorySegment payload, int rowCount) {
+        ThreadScorer threadScorer = scorers.computeIfAbsent(Thread.currentThread(), _ -> new ThreadScorer());
+        ColumnBatch batch = threadScorer.selectBatch(payloadSignature);
+        batch.wrap(payload, rowCount);
+        float[] scores = new float[rowCount];
+        threadScorer.scorer.scoreBatch(batch, scores);
+        return scores;
+    }
+
+    private final class ThreadScorer {
+        private final BatchScorer scorer = compiledModel.createScorer();
+        private final ColumnBatch trimmedBatch = new ColumnBatch(signature, signature);
+        private Signature unionSignature = signature;
+        private ColumnBatch unionBatch = trimmedBatch;
+
+        ColumnBatch selectBatch(Signature payloadSignature) {
+            if (payloadSignature.equals(signature)) {
+                return trimmedBatch;
+            }
+            if (!payloadSignature.equals(unionSignature)) {
+                unionBatch = new ColumnBatch(payloadSignature, signature);
+                unionSignature = payloadSignature;
+            }
+            return unionBatch;
+        }
+    }
+}

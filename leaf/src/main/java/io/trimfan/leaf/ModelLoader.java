@@ -1,0 +1,8 @@
+package io.trimfan.leaf;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Fetches, imports and warms up a model version, off the serving threads. */
+public interface ModelLoader {
+    CompletableFuture<LoadedModel> loadModel(ModelVersion name);
+}

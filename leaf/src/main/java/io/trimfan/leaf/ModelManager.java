@@ -1,0 +1,195 @@
+package io.trimfan.leaf;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.transport.LeafIdentity;
+import io.trimfan.transport.Message.DesiredState;
+import io.trimfan.transport.RegistryRecords;
+import io.trimfan.transport.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArraySet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a leaf towards its desired state: loads the selected version and the one that a rollback would select, switches
+ * once the selected one is warm, and keeps serving through failed loads.
+ *
+ * <p>Thread-safe. Only {@code scheduler} accesses the mutable state, which it publishes as a {@link ServingState}.
+ */
+public final class ModelManager {
+    /** Longer than a frame can be in flight at an ordinary deadline. */
+    public static final Duration DRAIN_PERIOD = Duration.ofSeconds(1);
+
+    private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(250);
+    private static final long MAX_RETRY_DELAY_NANOS = SECONDS.toNanos(8);
+    private static final Logger logger = LoggerFactory.getLogger(ModelManager.class);
+
+    private final LeafIdentity identity;
+    private final Scheduler scheduler;
+    private final ModelLoader loader;
+    private final Set<Runnable> listeners = new CopyOnWriteArraySet<>();
+    private final Map<ModelVersion, LoadedModel> loadedModels = new LinkedHashMap<>();
+    private final Set<ModelVersion> pendingLoads = new HashSet<>();
+    private final Map<ModelVersion, String> loadErrors = new LinkedHashMap<>();
+    private final Deque<LoadedModel> drainingModels = new ArrayDeque<>();
+    private final RegistryRecords records = new RegistryRecords();
+    private @Nullable LoadedModel activeModel;
+    private boolean withdrawn;
+    private volatile ServingState state =
+            new ServingState(new DesiredState(Topology.EMPTY, null), null, List.of(), List.of(), null);
+
+    public ModelManager(LeafIdentity identity, Scheduler scheduler, ModelLoader loader) {
+        this.identity = identity;
+        this.scheduler = scheduler;
+        this.loader = loader;
+    }
+
+    public LeafIdentity getIdentity() {
+        return identity;
+    }
+
+    public ServingState getState() {
+        return state;
+    }
+
+    /** Calls {@code listener}, on the manager's thread, after each change of the state. Returns what removes it. */
+    @CanIgnoreReturnValue
+    Runnable addListener(Runnable listener) {
+        listeners.add(listener);
+        return () -> listeners.remove(listener);
+    }
+
+    /** Adopts whichever of the records are newer, whether they come from the registry or from a root. */
+    public void updateDesiredState(DesiredState update) {
+        scheduler.execute(() -> {
+            if (records.mergeState(update)) {
+                reconcile();
+            }
+        });
+    }
+
+    /** Stops taking requests for good. Frames already sent are scored for the drain period. */
+    public void withdraw() {
+        scheduler.execute(() -> {
+            withdrawn = true;
+            reconcile();
+        });
+    }
+
+    private void reconcile() {
+        DesiredState desiredState = records.getDesiredState(identity.partition());
+        Deployment deployment = desiredState.deployment();
+        if (withdrawn || desiredState.topology().findModel(identity.partition()) == null) {
+            retainVersions(List.of());
+            activateModel(null);
+        } else if (deployment != null) {
+            followDeployment(deployment);
+        }
+        state = new ServingState(
+                desiredState,
+                activeModel,
+                List.copyOf(drainingModels),
+                loadedModels.keySet().stream().map(ModelVersion::version).toList(),
+                loadErrors.isEmpty() ? null : String.join("; ", loadErrors.values()));
+        listeners.forEach(Runnable::run);
+    }
+
+    private void followDeployment(Deployment deployment) {
+        ModelVersion selected = new ModelVersion(deployment.model(), deployment.selectVersion(identity.leafId()));
+        String rollbackVersion = deployment.selectRollbackVersion(identity.leafId());
+        ModelVersion rollback =
+                rollbackVersion == null ? selected : new ModelVersion(deployment.model(), rollbackVersion);
+        retainVersions(List.of(rollback, selected));
+
+        // A leaf that has just started waits for its rollback version too, since it may lose the registry at any time.
+        if (activeModel == null && !loadedModels.containsKey(rollback) && !loadErrors.containsKey(rollback)) {
+            return;
+        }
+        LoadedModel model = loadedModels.get(selected);
+        if (model == null && loadErrors.containsKey(selected)) {
+            model = loadedModels.get(new ModelVersion(deployment.model(), deployment.stableVersion()));
+        }
+        if (model != null) {
+            activateModel(model);
+        }
+    }
+
+    /** Loads the versions in {@code required}, and forgets all others. */
+    private void retainVersions(List<ModelVersion> required) {
+        if (activeModel != null) {
+            loadedModels.put(activeModel.getName(), activeModel);
+        }
+        loadedModels.keySet().retainAll(required);
+        loadErrors.keySet().retainAll(required);
+        for (ModelVersion name : required) {
+            if (!loadedModels.containsKey(name) && pendingLoads.add(name)) {
+                startLoad(name, MIN_RETRY_DELAY_NANOS);
+            }
+        }
+    }
+
+    private void startLoad(ModelVersion name, long retryDelayNanos) {
+        var _ = loader.loadModel(name)
+                .whenComplete((model, failure) -> scheduler.execute(() -> {
+                    if (failure == null) {
+                        pendingLoads.remove(name);
+                        loadErrors.remove(name);
+                        loadedModels.put(name, model);
+                    } else {
+                        recordFailure(
+                                name,
+                                failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure);
+                        scheduler.schedule(retryDelayNanos, () -> retryLoad(name, retryDelayNanos));
+                    }
+                    reconcile();
+                }));
+    }
+
+    private void recordFailure(ModelVersion name, Throwable cause) {
+        String error =
+                "cannot load %s: %s".formatted(name, cause instanceof TrimfanException ? cause.getMessage() : cause);
+        if (!error.equals(loadErrors.put(name, error))) {
+            logger.warn("{}", error);
+        }
+    }
+
+    private void retryLoad(ModelVersion name, long previousDelayNanos) {
+        if (loadErrors.containsKey(name)) {
+            startLoad(name, Math.min(2 * previousDelayNanos, MAX_RETRY_DELAY_NANOS));
+        } else {
+            pendingLoads.remove(name);
+            reconcile();
+        }
+    }
+
+    private void activateModel(@Nullable LoadedModel model) {
+        if (Objects.equals(model, activeModel)) {
+            return;
+        }
+        if (activeModel != null) {
+            drainingModels.addFirst(activeModel);
+            scheduler.schedule(DRAIN_PERIOD.toNanos(), () -> {
+                drainingModels.removeLast();
+                reconcile();
+            });
+        }
+        activeModel = model;
+    }
+}
