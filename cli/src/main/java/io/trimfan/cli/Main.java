@@ -3,6 +3,8 @@ package io.trimfan.cli;
 import io.trimfan.cli.catalog.CatalogCommand;
 import io.trimfan.cli.cluster.ClusterCommand;
 import io.trimfan.cli.model.ModelCommand;
+import io.trimfan.cli.node.LeafCommand;
+import io.trimfan.cli.node.RootCommand;
 import io.trimfan.cli.registry.AdminCommand;
 import io.trimfan.cli.registry.RegistryCommand;
 import io.trimfan.cli.rollout.RolloutCommand;
@@ -35,6 +37,8 @@ public final class Main {
         AdminCommand.class,
 
         // Nodes
+        RootCommand.class,
+        LeafCommand.class,
         RegistryCommand.class,
 
         // Benchmarks

@@ -1,0 +1,37 @@
+package io.trimfan.cli.node;
+
+import io.trimfan.leaf.LeafOptions;
+import io.trimfan.leaf.LeafServer;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code trimfan leaf}. SIGTERM drains it. */
+@Command(name = "leaf", description = "Run one leaf in the foreground.")
+public final class LeafCommand implements Callable<Integer> {
+    @Mixin
+    private NodeFlags nodeFlags;
+
+    @Option(
+            names = "--partition",
+            required = true,
+            paramLabel = "NAME",
+            description = "The partition that this leaf is a replica of.")
+    private String partition;
+
+    @Option(
+            names = "--admin-port",
+            paramLabel = "PORT",
+            description = "The port of /metrics and /health/ready. Default: any free port.")
+    private int adminPort;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        LeafServer server = new LeafServer(new LeafOptions(nodeFlags.toOptions(), partition, adminPort));
+        Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+        server.start();
+        Thread.currentThread().join();
+        return 0;
+    }
+}

@@ -1,0 +1,52 @@
+package io.trimfan.cli.node;
+
+import io.trimfan.cli.node.NodeFlags.Switch;
+import io.trimfan.root.RootOptions;
+import io.trimfan.root.RootServer;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code trimfan root}. SIGTERM drains it. */
+@Command(name = "root", description = "Run one root in the foreground.")
+public final class RootCommand implements Callable<Integer> {
+    @Mixin
+    private NodeFlags nodeFlags;
+
+    @Option(
+            names = "--feature-store",
+            required = true,
+            paramLabel = "URI",
+            description = "The feature store, such as valkey://HOST:PORT or sqlite:FILE.")
+    private String featureStore;
+
+    @Option(names = "--cache-megabytes", paramLabel = "N", description = "The size of the feature cache. Default: 512.")
+    private int cacheMegabytes = 512;
+
+    @Option(
+            names = "--trimming",
+            paramLabel = "on|off",
+            description = "With off, every leaf gets every feature. Default: on.")
+    private Switch trimming = Switch.ON;
+
+    @Option(
+            names = "--congestion-control",
+            paramLabel = "NAME",
+            description = "The TCP algorithm of leaf connections on Linux, or 'system'. Default: reno.")
+    private String congestionControl = "reno";
+
+    @Override
+    public Integer call() throws InterruptedException {
+        RootServer server = new RootServer(new RootOptions(
+                nodeFlags.toOptions(),
+                featureStore,
+                cacheMegabytes,
+                trimming == Switch.ON,
+                congestionControl.equals("system") ? null : congestionControl));
+        Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+        server.start();
+        Thread.currentThread().join();
+        return 0;
+    }
+}

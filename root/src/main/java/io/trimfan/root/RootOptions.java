@@ -1,0 +1,28 @@
+package io.trimfan.root;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import io.trimfan.node.NodeOptions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of a root.
+ *
+ * @param featureStore the store's URI
+ * @param congestionControl the TCP algorithm of leaf connections, or null for the system's default
+ */
+public record RootOptions(
+        NodeOptions node,
+        String featureStore,
+        int cacheMegabytes,
+        boolean trimming,
+        @Nullable String congestionControl) {
+    public RootOptions {
+        long heapMegabytes = Runtime.getRuntime().maxMemory() >> 20;
+        if (cacheMegabytes < 0 || cacheMegabytes > heapMegabytes * 3 / 4) {
+            throw invalidArgument(
+                    "cache-megabytes=%d, expected 0 to three quarters of the heap's %d MB",
+                    cacheMegabytes, heapMegabytes);
+        }
+    }
+}

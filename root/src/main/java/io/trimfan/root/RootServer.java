@@ -1,0 +1,91 @@
+package io.trimfan.root;
+
+import com.google.common.net.HostAndPort;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import io.trimfan.core.deployment.RootRecord;
+import io.trimfan.node.Metrics;
+import io.trimfan.node.NodeOptions;
+import io.trimfan.node.TlsFiles;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.root.api.ApiServer;
+import io.trimfan.root.engine.EngineSettings;
+import io.trimfan.root.engine.LaneRuntime;
+import io.trimfan.root.engine.ScoringEngine;
+import io.trimfan.root.warmup.RootWarmUp;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.transport.netty.EventLoops;
+import io.trimfan.transport.netty.NettyConnector;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A root process: connects the scoring engine to the client API, the registry, the store and real sockets. */
+public final class RootServer implements AutoCloseable {
+    private static final Logger logger = LoggerFactory.getLogger(RootServer.class);
+
+    private final NodeOptions node;
+    private final PrometheusMeterRegistry meterRegistry = Metrics.createRegistry();
+    private final FeatureStore store;
+    private final RegistryClient registry;
+    private final EventLoops lanes;
+    private final EngineSettings settings;
+    private final ScoringEngine engine;
+    private volatile @Nullable ApiServer apiServer;
+
+    public RootServer(RootOptions options) {
+        node = options.node();
+        TlsFiles tls = node.credentials().getTls();
+        SslContext sslContext = tls == null ? null : tls.createClientContext();
+        store = FeatureStore.open(options.featureStore());
+        registry = RegistryClient.connect(node.registry(), node.credentials());
+        lanes = new EventLoops("lane", node.threadCount());
+        List<LaneRuntime> runtimes = lanes.getSchedulers().stream()
+                .map(scheduler -> new LaneRuntime(
+                        scheduler, new NettyConnector(scheduler, sslContext, options.congestionControl())))
+                .toList();
+        settings = new EngineSettings(
+                node.id(),
+                node.credentials(),
+                (long) options.cacheMegabytes() << 20,
+                options.trimming(),
+                new SplittableRandom().nextLong());
+        engine = new ScoringEngine(settings, runtimes, store::fetchRows, registry::isConnected, meterRegistry);
+        meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);
+    }
+
+    /**
+     * Blocks until the root is warm, has read the registry and has reached its leaves. Only then does it listen, so a
+     * client that balances by connection never sends to a root that cannot answer.
+     */
+    public void start() throws InterruptedException {
+        registry.watchCluster(engine::updateClusterState);
+        if (node.warmUp()) {
+            RootWarmUp.warmUp(settings);
+        }
+        logger.info("Reading the registry at {}", node.registry());
+        while (!engine.isReady()) {
+            Thread.sleep(Duration.ofMillis(10));
+        }
+        ApiServer server = ApiServer.start(node.bindAddress(), node.credentials(), engine, store, meterRegistry);
+        apiServer = server;
+        HostAndPort address = node.resolveAdvertisedAddress(server.getPort());
+        registry.registerRoot(new RootRecord(node.id(), address.toString()));
+        logger.info("Root {} is serving on {}", node.id(), address);
+    }
+
+    /** Answers the requests in progress, and stops. */
+    @Override
+    public void close() {
+        ApiServer server = apiServer;
+        if (server != null) {
+            server.close();
+        }
+        registry.close();
+        lanes.close();
+        store.close();
+    }
+}

@@ -1,0 +1,13 @@
+package io.trimfan.root.engine;
+
+import io.trimfan.root.fetch.RowCache;
+import io.trimfan.root.metrics.RootMetrics;
+import io.trimfan.root.replica.ClusterView;
+
+/** The thread-safe parts of the engine, which all lanes share. */
+record EngineContext(
+        EngineSettings settings,
+        ClusterView view,
+        RowCache rowCache,
+        AdmissionController admission,
+        RootMetrics metrics) {}

@@ -1,0 +1,22 @@
+package io.trimfan.root.engine;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Ints;
+import io.trimfan.node.Credentials;
+
+/**
+ * The configuration of a {@link ScoringEngine}.
+ *
+ * @param trimming false sends every feature to every leaf, to measure what trimming saves
+ * @param seed determines request IDs and the random part of replica choice
+ */
+public record EngineSettings(String rootId, Credentials credentials, long cacheBytes, boolean trimming, long seed) {
+    /** Returns the number that ends the root's ID, as in a StatefulSet's pod names, or else a hash of the ID. */
+    int getRootOrdinal() {
+        String digits = rootId.substring(
+                CharMatcher.inRange('0', '9').trimTrailingFrom(rootId).length());
+        return requireNonNullElse(Ints.tryParse(digits), rootId.hashCode()) & 0xffff;
+    }
+}

@@ -1,0 +1,192 @@
+package io.trimfan.root.engine;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.root.fetch.RequiredGroups;
+import io.trimfan.root.metrics.AttemptKind;
+import io.trimfan.root.metrics.RootMetrics;
+import io.trimfan.root.replica.LeafConnection;
+import io.trimfan.root.scoring.MissingPartition;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.transport.Scheduler;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one snapshot to every target partition, and collects the answers until all are in or the response is due. */
+final class FanOut {
+    private static final long FIRST_CHECK_DELAY_NANOS = MILLISECONDS.toNanos(10);
+    private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+
+    /**
+     * What every frame of a fan-out has in common.
+     *
+     * @param groups the groups that the snapshot's rows were checked for
+     */
+    record Input(
+            long requestId,
+            FeatureSnapshot snapshot,
+            RequiredGroups groups,
+            long timeoutNanos,
+            long responseDueNanos) {}
+
+    interface Listener {
+        /** Asks for a new fan-out with a newer snapshot. If this returns true, there are no further calls. */
+        boolean tryRestart();
+
+        /** Half of the responsive partitions have answered. May be called more than once. */
+        void onMajorityAnswered();
+
+        void onResult(ScoreResult result);
+    }
+
+    private final EngineContext context;
+    private final Lane lane;
+    private final Input input;
+    private final Listener listener;
+    private final FrameSender sender;
+    private final List<PartitionCall> calls = new ArrayList<>();
+    private Scheduler.@Nullable ScheduledTask timer;
+    private int pendingCount;
+    private int unresponsiveCount;
+    private long lastSendNanos;
+    private boolean finished;
+
+    FanOut(EngineContext context, Lane lane, Input input, Listener listener) {
+        this.context = context;
+        this.lane = lane;
+        this.input = input;
+        this.listener = listener;
+        sender = new FrameSender(context, lane, input);
+    }
+
+    void start(List<PartitionTarget> targets) {
+        long startNanos = getNanoTime();
+        lastSendNanos = startNanos;
+        pendingCount = targets.size();
+        for (PartitionTarget target : targets) {
+            calls.add(new PartitionCall(this, sender, target, lane.connections().getReplicaSet(target.partition())));
+        }
+        if (input.responseDueNanos - startNanos <= 0) {
+            finish();
+            return;
+        }
+        sendFirstAttempts(startNanos);
+        if (!finished) {
+            lastSendNanos = getNanoTime();
+            sender.recordStages(startNanos, lastSendNanos);
+            scheduleCheck(FIRST_CHECK_DELAY_NANOS);
+            reportProgress();
+        }
+    }
+
+    // Grouped by signature, so that each payload is built once, and leaves before the next one is built.
+    private void sendFirstAttempts(long nowNanos) {
+        Map<Signature, List<Runnable>> sendsBySignature = new LinkedHashMap<>();
+        for (PartitionCall call : calls) {
+            LeafConnection connection = call.selectConnection(MissingPartition.Reason.UNAVAILABLE, nowNanos);
+            if (connection != null) {
+                if (connection.getSilenceNanos(nowNanos) > input.timeoutNanos) {
+                    unresponsiveCount++;
+                }
+                sendsBySignature
+                        .computeIfAbsent(
+                                requireNonNull(connection.getAnnouncement()).signature(), _ -> new ArrayList<>())
+                        .add(() -> call.sendAttempt(connection, AttemptKind.FIRST));
+            }
+        }
+        sender.sharePayloads(() -> sendsBySignature.values().forEach(sends -> sends.forEach(Runnable::run)));
+    }
+
+    /**
+     * Whether another frame may be sent. A signature announced since the fetch may read a group that the snapshot's
+     * cached rows predate, in which case this abandons the fan-out for a new one.
+     */
+    boolean prepareSend() {
+        if (!finished
+                && context.view().getRequiredGroups().extendedNanos() != input.groups.extendedNanos()
+                && listener.tryRestart()) {
+            stop();
+        }
+        return !finished;
+    }
+
+    void onCallCompleted() {
+        pendingCount--;
+        reportProgress();
+    }
+
+    boolean isFinished() {
+        return finished;
+    }
+
+    long getTimeoutNanos() {
+        return input.timeoutNanos;
+    }
+
+    long getNanoTime() {
+        return lane.scheduler().getNanoTime();
+    }
+
+    RootMetrics getMetrics() {
+        return context.metrics();
+    }
+
+    private void reportProgress() {
+        if (pendingCount == 0) {
+            finish();
+        } else if (2 * pendingCount <= calls.size() + unresponsiveCount) {
+            listener.onMajorityAnswered();
+        }
+    }
+
+    private void scheduleCheck(long delayNanos) {
+        long nowNanos = getNanoTime();
+        long checkNanos = nowNanos + Math.min(delayNanos, input.responseDueNanos - nowNanos);
+        timer = lane.scheduler().schedule(checkNanos - nowNanos, () -> checkProgress(checkNanos));
+    }
+
+    // Lateness is judged as of the scheduled time, since only the answers that had arrived by then are sure to be read.
+    private void checkProgress(long checkNanos) {
+        if (input.responseDueNanos - getNanoTime() <= 0) {
+            finish();
+            return;
+        }
+        scheduleCheck(Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
+        calls.forEach(call -> call.hedgeIfLate(checkNanos));
+    }
+
+    private void finish() {
+        if (finished) {
+            return;
+        }
+        stop();
+        List<PartitionResult> results = new ArrayList<>(calls.size());
+        List<MissingPartition> missingPartitions = new ArrayList<>();
+        for (PartitionCall call : calls) {
+            PartitionResult result = call.getResult();
+            if (result != null) {
+                results.add(result);
+            } else {
+                missingPartitions.add(call.toMissingPartition());
+            }
+        }
+        listener.onResult(new ScoreResult(
+                HexFormat.of().toHexDigits(input.requestId), results, missingPartitions, input.snapshot));
+    }
+
+    private void stop() {
+        finished = true;
+        sender.recordBytes(calls.size());
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+}

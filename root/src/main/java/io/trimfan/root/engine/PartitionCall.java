@@ -1,0 +1,180 @@
+package io.trimfan.root.engine;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.root.metrics.AttemptKind;
+import io.trimfan.root.replica.AttemptListener;
+import io.trimfan.root.replica.LeafConnection;
+import io.trimfan.root.replica.ReplicaSet;
+import io.trimfan.root.scoring.MissingPartition;
+import io.trimfan.root.scoring.MissingPartition.Reason;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.transport.Message.ScoreReply;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts to get one partition's answer: the first, then resends, hedges and failovers. The first reply wins. */
+final class PartitionCall {
+    private static final int MAX_ATTEMPT_COUNT = 6;
+    /** One resend with the signature from the rejection, then one untrimmed. */
+    private static final int MAX_RESEND_COUNT = 2;
+    /** The share of the timeout after which an attempt is late, however slow its replica usually is. */
+    private static final int LATE_DIVISOR = 3;
+    /** The share of the timeout after which a silent replica is presumed to have failed. */
+    private static final int SILENCE_DIVISOR = 5;
+
+    private final FanOut fanOut;
+    private final FrameSender sender;
+    private final PartitionTarget target;
+    private final ReplicaSet replicas;
+    private final List<Attempt> attempts = new ArrayList<>(2);
+    private @Nullable PartitionResult result;
+    private @Nullable Reason failureReason;
+    private int resendCount;
+
+    PartitionCall(FanOut fanOut, FrameSender sender, PartitionTarget target, ReplicaSet replicas) {
+        this.fanOut = fanOut;
+        this.sender = sender;
+        this.target = target;
+        this.replicas = replicas;
+    }
+
+    @Nullable
+    PartitionResult getResult() {
+        return result;
+    }
+
+    MissingPartition toMissingPartition() {
+        return new MissingPartition(target.partition(), requireNonNullElse(failureReason, Reason.DEADLINE_EXCEEDED));
+    }
+
+    /** Returns an untried replica. If there is none, and no attempt is pending, the call fails with {@code reason}. */
+    @Nullable
+    LeafConnection selectConnection(Reason reason, long nowNanos) {
+        if (!target.hasModel()) {
+            failIfIdle(Reason.NO_MODEL);
+            return null;
+        }
+        LeafConnection connection = replicas.selectConnection(this::isEligible, nowNanos);
+        if (connection == null) {
+            failIfIdle(replicas.isCongested() ? Reason.OVERLOADED : reason);
+        }
+        return connection;
+    }
+
+    void sendAttempt(LeafConnection connection, AttemptKind kind) {
+        sendAttempt(
+                connection, kind, requireNonNull(connection.getAnnouncement()).signature(), false);
+    }
+
+    void hedgeIfLate(long checkNanos) {
+        Attempt latest = findLatestPendingAttempt();
+        if (latest == null || isDone()) {
+            return;
+        }
+        long timeoutNanos = fanOut.getTimeoutNanos();
+        long hedgeDelayNanos = Math.min(latest.connection.getHedgeDelayNanos(), timeoutNanos / LATE_DIVISOR);
+        SentFrame frame = requireNonNull(latest.frame);
+        if (checkNanos - frame.sentNanos() < hedgeDelayNanos) {
+            return;
+        }
+        latest.connection.eject(checkNanos);
+        LeafConnection other = replicas.selectConnection(
+                connection -> isEligible(connection) && connection.getSilenceNanos(checkNanos) < hedgeDelayNanos,
+                checkNanos);
+        boolean presumedFailed = latest.connection.getSilenceNanos(checkNanos) >= timeoutNanos / SILENCE_DIVISOR;
+        if (other != null && other.tryWithdrawHedgeBudget(frame.requiredBytes(), presumedFailed)) {
+            sendAttempt(other, AttemptKind.HEDGE);
+        }
+    }
+
+    private void sendAttempt(LeafConnection connection, AttemptKind kind, Signature signature, boolean untrimmed) {
+        if (!fanOut.prepareSend()) {
+            return;
+        }
+        Attempt attempt = new Attempt(connection);
+        attempt.frame = sender.sendFrame(connection, kind, signature, untrimmed, attempt);
+        if (attempt.frame == null) {
+            failIfIdle(Reason.PAYLOAD_TOO_LARGE);
+        } else {
+            attempts.add(attempt);
+        }
+    }
+
+    private boolean isEligible(LeafConnection connection) {
+        for (Attempt attempt : attempts) {
+            if (attempt.connection.equals(connection)) {
+                return false;
+            }
+        }
+        String model = target.requiredModel();
+        return attempts.size() < MAX_ATTEMPT_COUNT
+                && (model == null
+                        || model.equals(
+                                requireNonNull(connection.getAnnouncement()).model()));
+    }
+
+    private @Nullable Attempt findLatestPendingAttempt() {
+        return attempts.reversed().stream()
+                .filter(attempt -> attempt.pending)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean isDone() {
+        return result != null || failureReason != null || fanOut.isFinished();
+    }
+
+    private void failIfIdle(Reason reason) {
+        if (!isDone() && findLatestPendingAttempt() == null) {
+            failureReason = reason;
+            fanOut.onCallCompleted();
+        }
+    }
+
+    private final class Attempt implements AttemptListener {
+        private final LeafConnection connection;
+        private @Nullable SentFrame frame;
+        private boolean pending = true;
+
+        Attempt(LeafConnection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onReply(ScoreReply reply, Signature modelSignature) {
+            pending = false;
+            if (!isDone()) {
+                SentFrame sentFrame = requireNonNull(frame);
+                result = sentFrame.createResult(target.partition(), connection.getLeafId(), reply, modelSignature);
+                fanOut.getMetrics()
+                        .getVersionMetrics(reply.model(), reply.version())
+                        .recordResult(result, fanOut.getNanoTime() - sentFrame.sentNanos());
+                fanOut.onCallCompleted();
+            }
+        }
+
+        @Override
+        public void onSignatureMismatch(Signature requiredSignature) {
+            if (isDone() || resendCount == MAX_RESEND_COUNT || connection.getAnnouncement() == null) {
+                onFailure(Reason.SIGNATURE_MISMATCH);
+            } else {
+                pending = false;
+                resendCount++;
+                sendAttempt(connection, AttemptKind.RESEND, requiredSignature, resendCount == MAX_RESEND_COUNT);
+            }
+        }
+
+        @Override
+        public void onFailure(Reason reason) {
+            pending = false;
+            LeafConnection other = isDone() ? null : selectConnection(reason, fanOut.getNanoTime());
+            if (other != null) {
+                sendAttempt(other, AttemptKind.FAILOVER);
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.trimfan.root.engine;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.root.scoring.ScoreQuery;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition that a response must account for.
+ *
+ * @param hasModel whether the topology assigns the partition a model
+ * @param requiredModel the model that the caller asked for by name, which a leaf that still runs another cannot answer
+ */
+record PartitionTarget(
+        String partition, boolean hasModel, @Nullable String requiredModel) {
+    /** Returns the partitions that {@code query} asks for, from the topology and never from the live leaves. */
+    static List<PartitionTarget> resolveTargets(ScoreQuery query, Topology topology) {
+        Map<String, PartitionTarget> targets = new LinkedHashMap<>();
+        for (String partition : query.partitions()) {
+            if (!topology.partitions().contains(partition)) {
+                throw invalidArgument(
+                        "partition '%.100s' does not exist; the partitions are %s", partition, topology.partitions());
+            }
+            targets.put(partition, new PartitionTarget(partition, topology.findModel(partition) != null, null));
+        }
+        for (String model : query.models()) {
+            List<String> partitions = topology.findPartitions(model);
+            if (partitions.isEmpty()) {
+                throw invalidArgument(
+                        "model '%.100s' is not deployed; the deployed models are %s",
+                        model, new TreeSet<>(topology.modelByPartition().values()));
+            }
+            partitions.forEach(
+                    partition -> targets.putIfAbsent(partition, new PartitionTarget(partition, true, model)));
+        }
+        if (!targets.isEmpty()) {
+            return List.copyOf(targets.values());
+        }
+        if (topology.modelByPartition().isEmpty()) {
+            throw new TrimfanException(Code.FAILED_PRECONDITION, "no model is deployed; run 'trimfan model deploy'");
+        }
+        return topology.partitions().stream()
+                .filter(partition -> topology.findModel(partition) != null)
+                .map(partition -> new PartitionTarget(partition, true, null))
+                .toList();
+    }
+}

@@ -1,0 +1,162 @@
+package io.trimfan.root.engine;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.deployment.ClusterState;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.snapshot.Projector;
+import io.trimfan.root.fetch.RowCache;
+import io.trimfan.root.fetch.RowSource;
+import io.trimfan.root.metrics.RootMetrics;
+import io.trimfan.root.replica.ClusterView;
+import io.trimfan.root.replica.ConnectionPool;
+import io.trimfan.root.replica.LaneContext;
+import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.RootStatus;
+import io.trimfan.root.scoring.RootStatus.PartitionStatus;
+import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
+import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.root.scoring.ScoringService;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A root without its client API. Time, threads, the network and the store are all supplied by the caller. */
+public final class ScoringEngine implements ScoringService {
+    private final EngineContext context;
+    private final BooleanSupplier registryConnected;
+    private final List<Lane> lanes = new ArrayList<>();
+
+    public ScoringEngine(
+            EngineSettings settings,
+            List<LaneRuntime> runtimes,
+            RowSource store,
+            BooleanSupplier registryConnected,
+            MeterRegistry meterRegistry) {
+        this.registryConnected = registryConnected;
+        LongSupplier clock = runtimes.getFirst().scheduler()::getNanoTime;
+        context = new EngineContext(
+                settings,
+                new ClusterView(clock),
+                new RowCache(store, settings.cacheBytes(), meterRegistry),
+                new AdmissionController(clock, runtimes.size()),
+                new RootMetrics(meterRegistry));
+        meterRegistry.gauge("trimfan.root.concurrency.limit", context.admission(), AdmissionController::getLimit);
+        SplittableRandom seeds = new SplittableRandom(settings.seed());
+        for (LaneRuntime runtime : runtimes) {
+            RandomGenerator random = seeds.split();
+            LaneContext laneContext = new LaneContext(
+                    runtime.scheduler(),
+                    runtime.connector(),
+                    random,
+                    context.view(),
+                    context.metrics(),
+                    settings.credentials(),
+                    runtimes.size());
+            ConnectionPool connections = new ConnectionPool(laneContext, settings.getRootOrdinal(), lanes.size());
+            lanes.add(new Lane(runtime.scheduler(), connections, new Projector(), random, new AtomicInteger()));
+            connections.start();
+        }
+    }
+
+    public void updateClusterState(ClusterState state) {
+        context.view().updateFromRegistry(state);
+    }
+
+    @Override
+    public @Nullable Permit tryAdmit() {
+        Permit permit = context.admission().tryAdmit();
+        if (permit == null) {
+            context.metrics().recordRefusal();
+        }
+        return permit;
+    }
+
+    @Override
+    public CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit) {
+        Lane lane = selectLane();
+        lane.requestCount().incrementAndGet();
+        ScoringRequest request = new ScoringRequest(context, lane, query, permit);
+        lane.scheduler().execute(request::start);
+        return request.getResult().whenComplete((_, _) -> {
+            permit.release();
+            lane.requestCount().decrementAndGet();
+        });
+    }
+
+    // Ties go to the first lane, so that at low load a few lanes keep their CPU caches and TCP windows warm.
+    private Lane selectLane() {
+        return Collections.min(
+                lanes, Comparator.comparingInt(lane -> lane.requestCount().get()));
+    }
+
+    @Override
+    public @Nullable Feature findFeature(String name) {
+        return context.view().getUnionSignature().findFeature(name);
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return context.view().getCatalog();
+    }
+
+    @Override
+    public boolean isCatalogCurrent() {
+        return registryConnected.getAsBoolean();
+    }
+
+    @Override
+    public void invalidateRows(Scope scope, long[] entityIds) {
+        context.rowCache().invalidateRows(scope, entityIds);
+    }
+
+    @Override
+    public boolean isReady() {
+        return lanes.stream().allMatch(lane -> lane.connections().isConnected());
+    }
+
+    @Override
+    public RootStatus getStatus() {
+        ClusterView view = context.view();
+        Topology topology = view.getTopology();
+        List<PartitionStatus> partitions = topology.partitions().stream()
+                .map(partition ->
+                        new PartitionStatus(partition, topology.findModel(partition), getReplicaStatuses(partition)))
+                .toList();
+        return new RootStatus(
+                context.settings().rootId(),
+                view.getClusterId(),
+                isReady(),
+                isCatalogCurrent(),
+                context.metrics().getTraffic(),
+                partitions,
+                view.getDeployments(),
+                context.metrics().getVersionStatuses());
+    }
+
+    /** Returns each replica's best status on any lane. */
+    private List<ReplicaStatus> getReplicaStatuses(String partition) {
+        Map<String, ReplicaStatus> statusByLeaf = new TreeMap<>();
+        for (Lane lane : lanes) {
+            for (ReplicaStatus status : lane.connections().getReplicaStatuses(partition)) {
+                statusByLeaf.merge(
+                        status.leafId(), status, BinaryOperator.minBy(Comparator.comparing(ReplicaStatus::health)));
+            }
+        }
+        return List.copyOf(statusByLeaf.values());
+    }
+}

@@ -1,0 +1,149 @@
+package io.trimfan.root.engine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.fetch.RequiredGroups;
+import io.trimfan.root.fetch.RowLookup;
+import io.trimfan.root.metrics.Stage;
+import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.transport.Scheduler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** One request on its lane: fetches a snapshot, fans it out, and answers before the deadline with whatever it has. */
+final class ScoringRequest implements FanOut.Listener {
+    /** The share of the timeout that is kept for encoding the response and for the network. */
+    private static final int MARGIN_DIVISOR = 8;
+
+    private static final long MAX_MARGIN_NANOS = MILLISECONDS.toNanos(250);
+
+    private final EngineContext context;
+    private final Lane lane;
+    private final ScoreQuery query;
+    private final Permit permit;
+    private final long timeoutNanos;
+    private final long responseDueNanos;
+    private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
+    private List<PartitionTarget> targets = List.of();
+    private long requestId;
+    private long fetchNanos;
+    private boolean restarted;
+    private boolean permitReleased;
+
+    ScoringRequest(EngineContext context, Lane lane, ScoreQuery query, Permit permit) {
+        this.context = context;
+        this.lane = lane;
+        this.query = query;
+        this.permit = permit;
+        timeoutNanos = query.timeout().toNanos();
+        responseDueNanos =
+                permit.getAdmissionNanos() + timeoutNanos - Math.min(timeoutNanos / MARGIN_DIVISOR, MAX_MARGIN_NANOS);
+    }
+
+    CompletableFuture<ScoreResult> getResult() {
+        return result;
+    }
+
+    void start() {
+        runStep(() -> {
+            context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
+            requestId = lane.random().nextLong();
+            targets = PartitionTarget.resolveTargets(query, context.view().getTopology());
+            fetchSnapshot();
+        });
+    }
+
+    private void fetchSnapshot() {
+        long startNanos = getNanoTime();
+        RequiredGroups groups = context.view().getRequiredGroups();
+        if (responseDueNanos - startNanos <= 0) {
+            startFanOut(FetchedRows.ofFailure(query.userId()), FetchedRows.ofFailure(query.candidateIds()), groups);
+            return;
+        }
+        RowLookup user = context.rowCache().lookUpRows(Scope.USER, new long[] {query.userId()}, groups, startNanos);
+        RowLookup candidates = context.rowCache().lookUpRows(Scope.CANDIDATE, query.candidateIds(), groups, startNanos);
+        // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
+        runWhenDone(
+                CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion()),
+                (responseDueNanos - startNanos) * 2 / 3,
+                () -> {
+                    long elapsedNanos = getNanoTime() - startNanos;
+                    context.metrics().recordStage(Stage.FETCH, elapsedNanos);
+                    fetchNanos += elapsedNanos;
+                    startFanOut(user.collectRows(), candidates.collectRows(), groups);
+                });
+    }
+
+    private void startFanOut(FetchedRows user, FetchedRows candidates, RequiredGroups groups) {
+        FeatureSnapshot snapshot = new FeatureSnapshot(
+                user, candidates, query.features(), context.view().getColdStartRows());
+        new FanOut(context, lane, new FanOut.Input(requestId, snapshot, groups, timeoutNanos, responseDueNanos), this)
+                .start(targets);
+    }
+
+    @Override
+    public boolean tryRestart() {
+        if (restarted || responseDueNanos - getNanoTime() < timeoutNanos / 2) {
+            return false;
+        }
+        restarted = true;
+        lane.scheduler().execute(() -> runStep(this::fetchSnapshot));
+        return true;
+    }
+
+    @Override
+    public void onMajorityAnswered() {
+        if (!permitReleased) {
+            permitReleased = true;
+            permit.release();
+            context.admission().recordLatency(getNanoTime() - permit.getAdmissionNanos() - fetchNanos, timeoutNanos);
+        }
+    }
+
+    @Override
+    public void onResult(ScoreResult scoreResult) {
+        onMajorityAnswered();
+        long latencyNanos = getNanoTime() - permit.getAdmissionNanos();
+        context.metrics().recordResponse(scoreResult, latencyNanos, latencyNanos > timeoutNanos);
+        result.complete(scoreResult);
+    }
+
+    /** Runs {@code step} on the lane, once: when {@code future} is done, or after {@code maxWaitNanos}. */
+    private void runWhenDone(CompletableFuture<?> future, long maxWaitNanos, Runnable step) {
+        if (future.isDone()) {
+            step.run();
+            return;
+        }
+        AtomicBoolean started = new AtomicBoolean();
+        Runnable runOnce = () -> {
+            if (!started.getAndSet(true)) {
+                runStep(step);
+            }
+        };
+        Scheduler.ScheduledTask timeout = lane.scheduler().schedule(maxWaitNanos, runOnce);
+        var _ = future.whenCompleteAsync(
+                (_, _) -> {
+                    timeout.cancel();
+                    runOnce.run();
+                },
+                lane.scheduler());
+    }
+
+    private void runStep(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+        }
+    }
+
+    private long getNanoTime() {
+        return lane.scheduler().getNanoTime();
+    }
+}

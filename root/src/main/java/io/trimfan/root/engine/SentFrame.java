@@ -1,0 +1,71 @@
+package io.trimfan.root.engine;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.core.snapshot.UnscoredReason;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.transport.Message.ScoreReply;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a root must remember about a frame to interpret its reply.
+ *
+ * @param unscored the candidates that the payload leaves out, in ascending order
+ */
+record SentFrame(long sentNanos, int requiredBytes, List<Unscored> unscored) {
+    PartitionResult createResult(String partition, String leafId, ScoreReply reply, Signature signature) {
+        boolean finite = isEveryScoreFinite(reply.scores());
+        float[] scores = expandScores(reply.scores());
+        return new PartitionResult(
+                partition,
+                reply.model(),
+                reply.version(),
+                signature,
+                leafId,
+                scores,
+                finite ? unscored : removeNonFiniteScores(scores));
+    }
+
+    /** Returns one score per candidate, given one per payload row. */
+    private float[] expandScores(float[] rowScores) {
+        if (unscored.isEmpty()) {
+            return rowScores;
+        }
+        float[] scores = new float[rowScores.length + unscored.size()];
+        int row = 0;
+        int index = 0;
+        for (Unscored candidate : unscored) {
+            int runLength = candidate.index() - index;
+            System.arraycopy(rowScores, row, scores, index, runLength);
+            scores[candidate.index()] = Float.NaN;
+            row += runLength;
+            index = candidate.index() + 1;
+        }
+        System.arraycopy(rowScores, row, scores, index, rowScores.length - row);
+        return scores;
+    }
+
+    // A model can overflow on finite inputs. JSON has no infinity, and NaN means unscored, so such a score is listed.
+    private List<Unscored> removeNonFiniteScores(float[] scores) {
+        Map<Integer, Unscored> byIndex = new TreeMap<>();
+        unscored.forEach(candidate -> byIndex.put(candidate.index(), candidate));
+        for (int index = 0; index < scores.length; index++) {
+            if (!Float.isFinite(scores[index])) {
+                scores[index] = Float.NaN;
+                byIndex.putIfAbsent(index, new Unscored(index, UnscoredReason.NON_FINITE_SCORE, null));
+            }
+        }
+        return List.copyOf(byIndex.values());
+    }
+
+    // Branch-free, so that the JIT vectorizes it.
+    private static boolean isEveryScoreFinite(float[] scores) {
+        int maxMagnitudeBits = 0;
+        for (float score : scores) {
+            maxMagnitudeBits = Math.max(maxMagnitudeBits, Float.floatToRawIntBits(score) & Integer.MAX_VALUE);
+        }
+        return Float.isFinite(Float.intBitsToFloat(maxMagnitudeBits));
+    }
+}

@@ -1,0 +1,38 @@
+package io.trimfan.root.fetch;
+
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.Row;
+import java.util.List;
+
+/**
+ * The stored groups that the leaves' signatures read.
+ *
+ * @param extendedNanos when a group was last added; a row fetched earlier may predate that group's backfill
+ */
+public record RequiredGroups(List<String> userGroups, List<String> candidateGroups, long extendedNanos) {
+    /** Returns the groups of {@code features}, as the successor of this value. */
+    public RequiredGroups replaceFeatures(List<Feature> features, long nowNanos) {
+        List<String> newUserGroups = listGroups(features, Scope.USER);
+        List<String> newCandidateGroups = listGroups(features, Scope.CANDIDATE);
+        boolean extended = !userGroups.containsAll(newUserGroups) || !candidateGroups.containsAll(newCandidateGroups);
+        return new RequiredGroups(newUserGroups, newCandidateGroups, extended ? nowNanos : extendedNanos);
+    }
+
+    boolean isSatisfiedBy(Scope scope, Row row) {
+        for (String group : scope == Scope.USER ? userGroups : candidateGroups) {
+            if (!row.hasGroup(group)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static List<String> listGroups(List<Feature> features, Scope scope) {
+        return features.stream()
+                .filter(feature -> feature.scope() == scope)
+                .map(Feature::group)
+                .distinct()
+                .toList();
+    }
+}

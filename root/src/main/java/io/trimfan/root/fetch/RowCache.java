@@ -1,0 +1,148 @@
+package io.trimfan.root.fetch;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.Row;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A size-bounded cache in front of the feature store. One lookup makes at most one store call, concurrent lookups share
+ * the fetch of a row, and a row that is used near the end of its lifetime is refreshed without waiting. Thread-safe.
+ */
+public final class RowCache {
+    /** The age at which a row is no longer used, counted from the start of its fetch. The promised bound is 30 s. */
+    static final long MAX_AGE_NANOS = SECONDS.toNanos(29);
+    /** How long the absence of an entity or group is believed, so that new posts and backfills show up promptly. */
+    static final long MAX_ABSENCE_AGE_NANOS = SECONDS.toNanos(1);
+
+    // Random within this range, so that rows fetched together are not refreshed together.
+    private static final long MIN_REFRESH_AGE_NANOS = SECONDS.toNanos(24);
+    private static final long MAX_REFRESH_AGE_NANOS = SECONDS.toNanos(28);
+    private static final int ENTRY_OVERHEAD_BYTES = 192;
+
+    private record Key(Scope scope, long id) {}
+
+    private record Entry(@Nullable Row row, long fetchedNanos, long refreshAgeNanos) {}
+
+    private final RowSource source;
+    private final Cache<Key, Entry> entries;
+    private final ConcurrentMap<Key, PendingRow> pendingRows = new ConcurrentHashMap<>();
+    private final Counter hits;
+    private final Counter misses;
+    private final Counter fetchFailures;
+
+    public RowCache(RowSource source, long capacityBytes, MeterRegistry registry) {
+        this.source = source;
+        entries = Caffeine.newBuilder()
+                .maximumWeight(capacityBytes)
+                .<Key, Entry>weigher(
+                        (_, entry) -> ENTRY_OVERHEAD_BYTES + (entry.row == null ? 0 : entry.row.getByteSize()))
+                .executor(Runnable::run)
+                .build();
+        hits = registry.counter("trimfan.root.cache.hits");
+        misses = registry.counter("trimfan.root.cache.misses");
+        fetchFailures = registry.counter("trimfan.root.fetch.failures");
+    }
+
+    /** Takes what the cache has, and starts fetching the rest. */
+    public RowLookup lookUpRows(Scope scope, long[] ids, RequiredGroups groups, long nowNanos) {
+        RowLookup lookup = new RowLookup(ids);
+        Batch batch = new Batch(scope, nowNanos);
+        for (int index = 0; index < ids.length; index++) {
+            Key key = new Key(scope, ids[index]);
+            Entry entry = entries.getIfPresent(key);
+            if (entry == null || nowNanos - entry.fetchedNanos >= MAX_AGE_NANOS) {
+                lookup.addMiss(index, batch.requestRow(key));
+                continue;
+            }
+            // A row that lacks a group still serves the other partitions if its refetch fails.
+            lookup.setCachedRow(index, entry.row);
+            if (!isSufficient(entry, scope, groups, nowNanos)) {
+                lookup.addMiss(index, batch.requestRow(key));
+            } else if (nowNanos - entry.fetchedNanos >= entry.refreshAgeNanos) {
+                batch.requestRow(key);
+            }
+        }
+        batch.startFetch();
+        hits.increment(ids.length - lookup.getMissCount());
+        misses.increment(lookup.getMissCount());
+        return lookup;
+    }
+
+    public void invalidateRows(Scope scope, long[] ids) {
+        for (long id : ids) {
+            Key key = new Key(scope, id);
+            pendingRows.remove(key);
+            entries.invalidate(key);
+        }
+    }
+
+    private static boolean isSufficient(Entry entry, Scope scope, RequiredGroups groups, long nowNanos) {
+        return (entry.row != null && groups.isSatisfiedBy(scope, entry.row))
+                || (nowNanos - entry.fetchedNanos < MAX_ABSENCE_AGE_NANOS
+                        && entry.fetchedNanos - groups.extendedNanos() >= 0);
+    }
+
+    /** The rows that one lookup fetches itself. */
+    private final class Batch {
+        private final Scope scope;
+        private final long startNanos;
+        private final List<Key> keys = new ArrayList<>();
+        private final CompletableFuture<@Nullable Row[]> result = new CompletableFuture<>();
+
+        Batch(Scope scope, long startNanos) {
+            this.scope = scope;
+            this.startNanos = startNanos;
+        }
+
+        @CanIgnoreReturnValue
+        PendingRow requestRow(Key key) {
+            PendingRow pendingRow = new PendingRow(result, keys.size());
+            PendingRow earlier = pendingRows.putIfAbsent(key, pendingRow);
+            if (earlier != null) {
+                return earlier;
+            }
+            keys.add(key);
+            return pendingRow;
+        }
+
+        void startFetch() {
+            if (!keys.isEmpty()) {
+                long[] ids = keys.stream().mapToLong(Key::id).toArray();
+                var _ = source.fetchRows(scope, ids).whenComplete(this::completeFetch);
+            }
+        }
+
+        private void completeFetch(@Nullable Row[] rows, @Nullable Throwable failure) {
+            // Waiting requests resume first, which keeps the insertions off their critical path.
+            if (failure == null) {
+                result.complete(rows);
+            } else {
+                fetchFailures.increment();
+                result.completeExceptionally(failure);
+            }
+            RandomGenerator random = new SplittableRandom(startNanos);
+            for (int index = 0; index < keys.size(); index++) {
+                Key key = keys.get(index);
+                // The removal fails if a write has invalidated the row since the fetch began.
+                if (pendingRows.remove(key, new PendingRow(result, index)) && failure == null) {
+                    long refreshAgeNanos = random.nextLong(MIN_REFRESH_AGE_NANOS, MAX_REFRESH_AGE_NANOS);
+                    entries.put(key, new Entry(rows[index], startNanos, refreshAgeNanos));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package io.trimfan.root.metrics;
+
+/** A timed interval of a request. */
+public enum Stage {
+    /** From admission until a lane starts the request: receiving, decoding and queueing. */
+    QUEUE,
+    /** From there until the snapshot is complete. */
+    FETCH,
+    /** From the end of the fetch until the first frame is handed to its socket. */
+    FIRST_SEND,
+    /** From the end of the fetch until the last frame is handed to its socket. */
+    LAST_SEND,
+    /** The part of {@code LAST_SEND} spent building payloads. */
+    PROJECTION,
+    /** From the last send until the result. */
+    GATHER,
+    /** From admission until the result. */
+    TOTAL
+}

@@ -1,0 +1,81 @@
+package io.trimfan.root.metrics;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.core.snapshot.UnscoredReason;
+import io.trimfan.node.VersionMeters;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.root.scoring.RootStatus.VersionStatus;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The traffic of one model version, from which a canary is compared with the stable version. Thread-safe. */
+public final class VersionMetrics {
+    private final Counter sentBytes;
+    private final Counter requiredBytes;
+    private final Counter candidates;
+    private final Counter resends;
+    private final Counter hedges;
+    private final Counter failovers;
+    private final Timer latency;
+    private final Map<UnscoredReason, Counter> unscoredCandidates;
+    private final RecentSamples recentLatencyMillis = new RecentSamples();
+    private final RecentSamples recentScores = new RecentSamples();
+
+    VersionMetrics(MeterRegistry registry, Tags tags) {
+        sentBytes = registry.counter("trimfan.root.sent.bytes", tags);
+        requiredBytes = registry.counter("trimfan.root.required.bytes", tags);
+        candidates = registry.counter("trimfan.root.candidates", tags);
+        resends = registry.counter("trimfan.root.resends", tags);
+        hedges = registry.counter("trimfan.root.hedges", tags);
+        failovers = registry.counter("trimfan.root.failovers", tags);
+        latency = registry.timer("trimfan.root.leaf.latency", tags);
+        unscoredCandidates =
+                RootMetrics.createCounters(registry, "trimfan.root.unscored.candidates", tags, UnscoredReason.class);
+    }
+
+    public void recordAttempt(AttemptKind kind, int frameLength, int requiredByteCount) {
+        sentBytes.increment(frameLength);
+        switch (kind) {
+            case FIRST -> requiredBytes.increment(requiredByteCount);
+            case RESEND -> resends.increment();
+            case HEDGE -> hedges.increment();
+            case FAILOVER -> failovers.increment();
+        }
+    }
+
+    public void recordResult(PartitionResult result, long latencyNanos) {
+        float[] scores = result.scores();
+        candidates.increment(scores.length);
+        latency.record(latencyNanos, NANOSECONDS);
+        recentLatencyMillis.addSample(latencyNanos / 1e6f);
+        for (Unscored unscored : result.unscored()) {
+            requireNonNull(unscoredCandidates.get(unscored.reason())).increment();
+        }
+        float score = scores.length == 0
+                ? Float.NaN
+                : scores[ThreadLocalRandom.current().nextInt(scores.length)];
+        if (!Float.isNaN(score)) {
+            recentScores.addSample(score);
+        }
+    }
+
+    VersionStatus toStatus(VersionMeters.Key key) {
+        double unscoredCount =
+                unscoredCandidates.values().stream().mapToDouble(Counter::count).sum();
+        return new VersionStatus(
+                key.model(),
+                key.version(),
+                latency.count(),
+                (long) candidates.count(),
+                (long) unscoredCount,
+                recentLatencyMillis.computeQuantiles(),
+                recentScores.computeQuantiles());
+    }
+}

@@ -1,0 +1,16 @@
+package io.trimfan.root.replica;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.root.scoring.MissingPartition;
+import io.trimfan.transport.Message.ScoreReply;
+
+/** Receives the outcome of one frame. Exactly one method is called, on the lane's thread. */
+public interface AttemptListener {
+    /** Receives a reply that matches the request's ID, signature and row count. */
+    void onReply(ScoreReply reply, Signature modelSignature);
+
+    void onSignatureMismatch(Signature requiredSignature);
+
+    /** The connection closed, or the leaf cannot score the request. */
+    void onFailure(MissingPartition.Reason reason);
+}

@@ -1,0 +1,162 @@
+package io.trimfan.root.replica;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.ClusterState;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.snapshot.ColdStartRows;
+import io.trimfan.root.fetch.RequiredGroups;
+import io.trimfan.transport.Message.DesiredState;
+import io.trimfan.transport.RegistryRecords;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a root knows about its cluster, from the registry and from its leaves. Either source suffices to follow a
+ * rollout. Thread-safe: writers take a lock, and the request path reads immutable values without one.
+ */
+public final class ClusterView {
+    private final LongSupplier clock;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final Map<String, HedgeBudget> hedgeBudgets = new ConcurrentHashMap<>();
+
+    @GuardedBy("this")
+    private final RegistryRecords records = new RegistryRecords();
+
+    @GuardedBy("this")
+    private final Map<String, Signature> signatureByLeaf = new HashMap<>();
+
+    @GuardedBy("this")
+    private final Multiset<Signature> signatures = HashMultiset.create();
+
+    private volatile ClusterState registryState;
+    private volatile ColdStartRows coldStartRows = ColdStartRows.NONE;
+    private volatile Topology topology = Topology.EMPTY;
+    private volatile Signature unionSignature = Catalog.EMPTY.getUnionSignature();
+    private volatile RequiredGroups requiredGroups;
+
+    public ClusterView(LongSupplier clock) {
+        this.clock = clock;
+        registryState = new ClusterState("", Catalog.EMPTY, Topology.EMPTY, Map.of(), List.of());
+        requiredGroups = new RequiredGroups(List.of(), List.of(), clock.getAsLong());
+    }
+
+    /** Calls {@code listener}, on any thread, when the leaves, the topology or a deployment may have changed. */
+    void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    public synchronized void updateFromRegistry(ClusterState state) {
+        boolean catalogChanged = !state.catalog().equals(registryState.catalog());
+        registryState = state;
+        if (catalogChanged) {
+            coldStartRows = ColdStartRows.of(state.catalog());
+            unionSignature = state.catalog().getUnionSignature();
+            signatures.elementSet().forEach(this::extendUnion);
+        }
+        Set<String> leafIds = state.leaves().stream().map(LeafEndpoint::leafId).collect(Collectors.toSet());
+        hedgeBudgets.keySet().retainAll(leafIds);
+        records.mergeState(new DesiredState(state.topology(), null));
+        for (Deployment deployment : state.deployments().values()) {
+            records.mergeState(new DesiredState(state.topology(), deployment));
+        }
+        publishRecords();
+    }
+
+    synchronized void updateFromLeaf(DesiredState state) {
+        if (records.mergeState(state)) {
+            publishRecords();
+        }
+    }
+
+    /** Records the signature that a leaf announced, or with null, that the root no longer uses the leaf. */
+    synchronized void updateSignature(String leafId, @Nullable Signature signature) {
+        Signature previous =
+                signature == null ? signatureByLeaf.remove(leafId) : signatureByLeaf.put(leafId, signature);
+        boolean changed = false;
+        if (signature != null && signatures.add(signature, 1) == 0) {
+            extendUnion(signature);
+            changed = true;
+        }
+        changed |= previous != null && signatures.remove(previous, 1) == 1;
+        if (changed) {
+            List<Feature> features = signatures.elementSet().stream()
+                    .flatMap(each -> each.getFeatures().stream())
+                    .toList();
+            requiredGroups = requiredGroups.replaceFeatures(features, clock.getAsLong());
+        }
+    }
+
+    // A leaf may read features that a root without the registry has never seen.
+    private void extendUnion(Signature signature) {
+        if (!unionSignature.containsAll(signature)) {
+            Stream<Feature> others =
+                    unionSignature.getFeatures().stream().filter(feature -> signature.indexOf(feature.name()) < 0);
+            unionSignature = Signature.of(
+                    Stream.concat(others, signature.getFeatures().stream()).toList());
+        }
+    }
+
+    @GuardedBy("this")
+    private void publishRecords() {
+        topology = records.getTopology();
+        listeners.forEach(Runnable::run);
+    }
+
+    synchronized DesiredState getDesiredState(String partition) {
+        return records.getDesiredState(partition);
+    }
+
+    public synchronized List<Deployment> getDeployments() {
+        return records.getDeployments();
+    }
+
+    /** Returns the budget that all lanes share for one leaf. */
+    HedgeBudget getHedgeBudget(String leafId, int laneCount) {
+        return hedgeBudgets.computeIfAbsent(leafId, _ -> new HedgeBudget(laneCount));
+    }
+
+    List<LeafEndpoint> getLeaves() {
+        return registryState.leaves();
+    }
+
+    /** Returns the cluster's ID, which is empty until the registry has been read. */
+    public String getClusterId() {
+        return registryState.clusterId();
+    }
+
+    public Catalog getCatalog() {
+        return registryState.catalog();
+    }
+
+    public ColdStartRows getColdStartRows() {
+        return coldStartRows;
+    }
+
+    public Topology getTopology() {
+        return topology;
+    }
+
+    /** Returns every feature of the catalog and of the announced signatures. */
+    public Signature getUnionSignature() {
+        return unionSignature;
+    }
+
+    public RequiredGroups getRequiredGroups() {
+        return requiredGroups;
+    }
+}

@@ -1,0 +1,119 @@
+package io.trimfan.root.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.root.scoring.RootStatus.Health;
+import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
+import io.trimfan.transport.LeafIdentity;
+import io.trimfan.transport.Message.Announcement;
+import java.net.SocketException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One leaf as a lane sees it: keeps a connection open while the leaf is in the lane's subset. */
+final class Replica {
+    private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(20);
+    /** Short enough that a restarted leaf gets traffic within a second of its readiness. */
+    private static final long MAX_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final Logger logger = LoggerFactory.getLogger(Replica.class);
+
+    private final LaneContext context;
+    private final LeafEndpoint endpoint;
+    private @Nullable LeafConnection connection;
+    private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
+    private long reconnectNanos;
+    private boolean failing;
+    private @Nullable String loggedError;
+    private volatile ReplicaStatus status;
+
+    Replica(LaneContext context, LeafEndpoint endpoint) {
+        this.context = context;
+        this.endpoint = endpoint;
+        reconnectNanos = context.scheduler().getNanoTime();
+        status = createStatus(endpoint, Health.STANDBY, null);
+    }
+
+    LeafEndpoint getEndpoint() {
+        return endpoint;
+    }
+
+    @Nullable
+    LeafConnection getConnection() {
+        return connection;
+    }
+
+    /** Returns the status as of the last {@link #maintainConnection}. Thread-safe. */
+    ReplicaStatus getStatus() {
+        return status;
+    }
+
+    Health getHealth() {
+        return connection == null ? Health.DISCONNECTED : connection.getHealth();
+    }
+
+    /** Whether a connection is being opened to a leaf that is not known to be down. */
+    boolean isConnecting() {
+        return connection != null && !failing && getHealth() == Health.DISCONNECTED;
+    }
+
+    /** Opens and checks the connection if it is {@code required}, and otherwise closes it once it is idle. */
+    void maintainConnection(boolean required, long nowNanos) {
+        if (connection == null) {
+            if (required && nowNanos - reconnectNanos >= 0) {
+                LeafIdentity identity =
+                        new LeafIdentity(context.view().getClusterId(), endpoint.partition(), endpoint.leafId());
+                connection = new LeafConnection(context, identity, this::handleClose);
+                context.connector().connect(endpoint.address(), connection);
+            }
+        } else if (required || connection.hasPendingRequests()) {
+            connection.checkLiveness(nowNanos);
+        } else {
+            connection.close(null);
+            failing = false;
+        }
+        if (getHealth() != Health.DISCONNECTED) {
+            failing = false;
+            reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
+        }
+        status = createStatus(
+                endpoint,
+                required ? getHealth() : Health.STANDBY,
+                connection == null ? null : connection.getAnnouncement());
+    }
+
+    private void handleClose(@Nullable Throwable cause) {
+        // Unreachable leaves show in the status and the metrics. Every lane logging each retry would bury the rest.
+        if (cause != null
+                && !(cause instanceof SocketException)
+                && !cause.toString().equals(loggedError)) {
+            loggedError = cause.toString();
+            logger.warn(
+                    "Closed the connection to leaf {} at {}: {}", endpoint.leafId(), endpoint.address(), loggedError);
+        }
+        connection = null;
+        failing = true;
+        reconnectNanos = context.scheduler().getNanoTime()
+                + context.random().nextLong(reconnectDelayNanos / 2, reconnectDelayNanos);
+        reconnectDelayNanos = Math.min(2 * reconnectDelayNanos, MAX_RECONNECT_DELAY_NANOS);
+    }
+
+    private static ReplicaStatus createStatus(
+            LeafEndpoint endpoint, Health health, @Nullable Announcement announcement) {
+        if (announcement == null) {
+            return new ReplicaStatus(endpoint.leafId(), endpoint.address(), health, null, null, null, 0);
+        }
+        Signature signature = announcement.signature();
+        return new ReplicaStatus(
+                endpoint.leafId(),
+                endpoint.address(),
+                health,
+                announcement.model(),
+                announcement.version(),
+                signature.getId(),
+                signature.getFeatures().size());
+    }
+}

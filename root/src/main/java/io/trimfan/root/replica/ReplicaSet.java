@@ -1,0 +1,122 @@
+package io.trimfan.root.replica;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.root.scoring.RootStatus.Health;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas of one partition as a lane sees them. The lane connects to a subset: the first few usable ones in a
+ * ring that each lane of each root enters at its own offset. That bounds the connections per root at any replica count,
+ * keeps each of them busy, and loads the replicas evenly.
+ */
+public final class ReplicaSet {
+    /** With one replica failed, there are still two to choose from. */
+    static final int SUBSET_SIZE = 3;
+
+    /** An ejection for an ordinary straggler ends sooner, and is not worth a new connection. */
+    private static final long MAX_USABLE_LATENCY_NANOS = MILLISECONDS.toNanos(120);
+
+    private final LaneContext context;
+    private final int ringOffset;
+    private final List<Replica> replicas = new ArrayList<>();
+    private Set<LeafEndpoint> registeredEndpoints = Set.of();
+
+    ReplicaSet(LaneContext context, int ringOffset) {
+        this.context = context;
+        this.ringOffset = ringOffset;
+    }
+
+    /**
+     * Returns the connection that is likely to answer soonest, or null if none can take a request. Estimates within a
+     * factor of two of each other are chosen at random, so that roots with the same stale estimates do not herd.
+     */
+    public @Nullable LeafConnection selectConnection(Predicate<LeafConnection> filter, long nowNanos) {
+        LeafConnection best = null;
+        double bestCost = Double.POSITIVE_INFINITY;
+        for (Replica replica : replicas) {
+            LeafConnection connection = replica.getConnection();
+            if (connection == null
+                    || connection.getAnnouncement() == null
+                    || !connection.hasCapacity()
+                    || !filter.test(connection)) {
+                continue;
+            }
+            double cost =
+                    connection.estimateLatencyNanos(nowNanos) * context.random().nextDouble(1, 2);
+            int healthOrder = best == null ? -1 : connection.getHealth().compareTo(best.getHealth());
+            if (healthOrder < 0 || (healthOrder == 0 && cost < bestCost)) {
+                best = connection;
+                bestCost = cost;
+            }
+        }
+        return best;
+    }
+
+    /** Whether a replica is serving, but its send queue is full. */
+    public boolean isCongested() {
+        return replicas.stream()
+                .map(Replica::getConnection)
+                .anyMatch(connection ->
+                        connection != null && connection.getAnnouncement() != null && !connection.hasCapacity());
+    }
+
+    List<Replica> getReplicas() {
+        return replicas;
+    }
+
+    void updateEndpoints(Set<LeafEndpoint> endpoints) {
+        if (endpoints.equals(registeredEndpoints)) {
+            return;
+        }
+        registeredEndpoints = endpoints;
+        Set<LeafEndpoint> added = new HashSet<>(endpoints);
+        replicas.forEach(replica -> added.remove(replica.getEndpoint()));
+        added.forEach(endpoint -> replicas.add(new Replica(context, endpoint)));
+        replicas.sort(Comparator.comparing(
+                Replica::getEndpoint, Comparator.comparing(LeafEndpoint::leafId).thenComparing(LeafEndpoint::address)));
+        Collections.rotate(replicas, -ringOffset);
+    }
+
+    void maintainConnections(long nowNanos) {
+        int usableCount = 0;
+        for (Iterator<Replica> iterator = replicas.iterator(); iterator.hasNext(); ) {
+            Replica replica = iterator.next();
+            // A leaf that has left the registry keeps a healthy connection: the registry may be the one at fault.
+            boolean gone =
+                    replica.getHealth() == Health.DISCONNECTED && !registeredEndpoints.contains(replica.getEndpoint());
+            replica.maintainConnection(!gone && usableCount < SUBSET_SIZE, nowNanos);
+            if (gone) {
+                iterator.remove();
+                forgetSignature(replica.getEndpoint().leafId());
+            } else if (isUsable(replica, nowNanos)) {
+                usableCount++;
+            }
+        }
+    }
+
+    private void forgetSignature(String leafId) {
+        if (registeredEndpoints.stream().noneMatch(endpoint -> endpoint.leafId().equals(leafId))) {
+            context.view().updateSignature(leafId, null);
+        }
+    }
+
+    private static boolean isUsable(Replica replica, long nowNanos) {
+        return switch (replica.getHealth()) {
+            case SERVING -> true;
+            case EJECTED ->
+                requireNonNull(replica.getConnection()).estimateLatencyNanos(nowNanos) < MAX_USABLE_LATENCY_NANOS;
+            case NOT_SERVING, DISCONNECTED, STANDBY -> replica.isConnecting();
+        };
+    }
+}

@@ -1,0 +1,101 @@
+package io.trimfan.root.warmup;
+
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.root.scoring.ScoreQuery;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A small catalog with every kind of feature, and random rows, signatures and queries over it. */
+final class WarmUpData {
+    private static final int ROW_COUNT = 256;
+    private static final int ENTITY_COUNT = 20_000;
+    private static final int ABSENT_ID_INTERVAL = 500;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final RandomValues values = new RandomValues(1, 0.9);
+    private final Catalog catalog = createCatalog();
+    private final List<Row> userRows = generateRows(Scope.USER);
+    private final List<Row> candidateRows = generateRows(Scope.CANDIDATE);
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    @Nullable
+    Row[] findRows(Scope scope, long[] ids) {
+        List<Row> source = scope == Scope.USER ? userRows : candidateRows;
+        @Nullable Row[] rows = new Row[ids.length];
+        for (int index = 0; index < ids.length; index++) {
+            rows[index] = ids[index] % ABSENT_ID_INTERVAL == 0 ? null : source.get((int) (ids[index] % ROW_COUNT));
+        }
+        return rows;
+    }
+
+    Signature generateSignature() {
+        return Signature.of(catalog.getFeatures().stream()
+                .filter(_ -> random.nextInt(3) == 0)
+                .toList());
+    }
+
+    ScoreQuery generateQuery() {
+        int candidateCount = random.nextInt(1, random.nextInt(8) == 0 ? 1000 : 100);
+        long[] candidateIds = random.doubles(candidateCount)
+                .mapToLong(exponent -> (long) Math.pow(ENTITY_COUNT, exponent))
+                .toArray();
+        InlineFeatures.Builder inline = new InlineFeatures.Builder(candidateCount);
+        for (Feature feature : catalog.getFeatures()) {
+            if (!feature.scope().isStored()) {
+                inline.addValues(
+                        feature,
+                        Stream.generate(() -> values.generateValue(feature))
+                                .limit(inline.getRowCount(feature))
+                                .toList());
+            }
+        }
+        return new ScoreQuery(
+                random.nextInt(ENTITY_COUNT),
+                candidateIds,
+                inline.build(),
+                Duration.ofSeconds(10),
+                List.of(),
+                List.of());
+    }
+
+    private List<Row> generateRows(Scope scope) {
+        GroupLayout layout = GroupLayout.of(catalog.getGroups(scope).getFirst());
+        return IntStream.rangeClosed(1, ROW_COUNT)
+                .mapToObj(revision ->
+                        Row.of(revision, List.of(PackedGroup.of(layout, values.generateValues(layout.getFeatures())))))
+                .toList();
+    }
+
+    private static Catalog createCatalog() {
+        List<Feature> features = new ArrayList<>();
+        for (Scope scope : Scope.values()) {
+            for (ValueType type : ValueType.values()) {
+                for (int index = 0; index < (scope.isStored() ? 36 : 1); index++) {
+                    Feature feature = Feature.of("f" + features.size(), scope, type);
+                    if (index == 2 || index == 3) {
+                        feature = type == ValueType.INT64 ? feature.asList() : feature.withDimension(40);
+                    }
+                    features.add(index % 2 == 0 ? feature : feature.asNullable());
+                }
+            }
+        }
+        return Catalog.of(features);
+    }
+}
