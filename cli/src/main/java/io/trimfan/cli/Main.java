@@ -2,6 +2,7 @@ package io.trimfan.cli;
 
 import io.trimfan.cli.catalog.CatalogCommand;
 import io.trimfan.cli.cluster.ClusterCommand;
+import io.trimfan.cli.features.FeaturesCommand;
 import io.trimfan.cli.model.ModelCommand;
 import io.trimfan.cli.node.LeafCommand;
 import io.trimfan.cli.node.RootCommand;
@@ -28,6 +29,7 @@ public final class Main {
 
         // Features
         CatalogCommand.class,
+        FeaturesCommand.class,
 
         // Models and rollouts
         ModelCommand.class,

@@ -1,5 +1,6 @@
 package io.trimfan.cli.catalog;
 
+import io.trimfan.cli.features.InferCommand;
 import picocli.CommandLine.Command;
 
 /** {@code trimfan catalog}. */
@@ -8,6 +9,7 @@ import picocli.CommandLine.Command;
         description = "Define features, and see which models read them.",
         subcommands = {
             // Offline
+            InferCommand.class,
 
             // With a cluster
             ApplyCommand.class,

@@ -1,0 +1,102 @@
+package io.trimfan.cli.features;
+
+import io.trimfan.cli.OutputOption;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.ingest.FeatureLoader;
+import io.trimfan.ingest.LoadOptions;
+import io.trimfan.ingest.LoadSummary;
+import io.trimfan.store.FeatureStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code trimfan features load}. */
+@Command(
+        name = "load",
+        description = "Write rows from files. Each row replaces whole groups of one entity, so loading again is safe.")
+final class LoadCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
+    @Mixin
+    private FileOptions files;
+
+    @Mixin
+    private StoreOptions target;
+
+    @Mixin
+    private OutputOption output;
+
+    @Option(
+            names = "--group",
+            paramLabel = "GROUP",
+            description = "A group to write. Repeatable; required if the scope has more than one.")
+    private List<String> groupNames = new ArrayList<>();
+
+    @Option(
+            names = "--max-errors",
+            paramLabel = "N",
+            description = "Report and skip up to N invalid rows. By default the first one stops the load.")
+    private long maxErrorCount;
+
+    @Option(names = "--ignore-unknown-keys", description = "Skip JSON keys that are not features of the scope.")
+    private boolean ignoreUnknownKeys;
+
+    @Option(names = "--dry-run", description = "Validate the files, and write nothing.")
+    private boolean dryRun;
+
+    @Option(names = "--catalog", paramLabel = "FILE", description = "Use this catalog instead of the cluster's.")
+    private @Nullable Path catalogFile;
+
+    @Override
+    public Integer call() throws IOException {
+        LoadOptions options =
+                new LoadOptions(target.getScope(), groupNames, files.toReadOptions(), ignoreUnknownKeys, maxErrorCount);
+        Catalog catalog = catalogFile == null ? target.fetchCatalog() : Catalog.parse(Files.readAllBytes(catalogFile));
+        LoadSummary summary;
+        try (FeatureStore store = dryRun ? null : target.openStore();
+                ProgressBar progressBar = new ProgressBar(command.commandLine())) {
+            summary = FeatureLoader.loadFiles(files.getPaths(), catalog, options, store, progressBar);
+        }
+        output.printResult(summary, () -> printSummary(summary));
+        if (summary.error() != null) {
+            throw TrimfanException.invalidArgument("%s", summary.error());
+        }
+        return ExitCode.OK;
+    }
+
+    private void printSummary(LoadSummary summary) {
+        output.printLine(
+                "%s %,d %s rows (groups: %s) in %.1f s.",
+                dryRun ? "Dry run: validated" : "Wrote",
+                dryRun ? summary.validRowCount() : summary.writtenRowCount(),
+                target.getScope(),
+                String.join(", ", summary.groups()),
+                summary.elapsedSeconds());
+        if (!summary.ignoredColumns().isEmpty()) {
+            output.printLine("Ignored columns: %s", String.join(", ", summary.ignoredColumns()));
+        }
+        if (summary.invalidRowCount() > 0) {
+            output.printLine("Invalid rows, not written: %,d", summary.invalidRowCount());
+        }
+        if (summary.unconfirmedRowCount() > 0) {
+            output.printLine("Rows that the store may or may not have saved: %,d", summary.unconfirmedRowCount());
+        }
+        if (summary.error() != null) {
+            output.printLine(
+                    "Stopped at the error, with %d of %d files fully read. Loading again is safe.",
+                    summary.completedFileCount(), summary.fileCount());
+        }
+    }
+}

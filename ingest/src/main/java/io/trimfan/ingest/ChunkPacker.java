@@ -1,0 +1,141 @@
+package io.trimfan.ingest;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.ingest.LoadSchema.ID_SLOT;
+
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.row.GroupWriter;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.core.value.ValueJson;
+import io.trimfan.ingest.file.FeatureFileReader.Chunk;
+import io.trimfan.ingest.file.RowError;
+import io.trimfan.ingest.file.RowSink;
+import io.trimfan.store.EntityWrite;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Packs the rows of one chunk into store writes. */
+final class ChunkPacker implements RowSink {
+    /** An invalid row that follows {@code precedingWriteCount} valid rows of its chunk. */
+    record InvalidRow(int precedingWriteCount, RowError error) {}
+
+    record PackedChunk(List<EntityWrite> writes, List<InvalidRow> invalidRows) {}
+
+    private final List<String> slotNames;
+    private final List<GroupWriter> writers;
+    private final GroupWriter[] writerBySlot;
+    private final int[] featureIndexBySlot;
+    private final int[] lastRowNumberBySlot;
+    private final List<EntityWrite> writes = new ArrayList<>();
+    private final List<InvalidRow> invalidRows = new ArrayList<>();
+    private int rowNumber = 1;
+    private long entityId;
+
+    private ChunkPacker(LoadSchema schema) {
+        slotNames = schema.getSlotNames();
+        writers = schema.getLayouts().stream().map(GroupWriter::new).toList();
+        writerBySlot = new GroupWriter[slotNames.size()];
+        featureIndexBySlot = new int[slotNames.size()];
+        lastRowNumberBySlot = new int[slotNames.size()];
+        int slot = ID_SLOT + 1;
+        for (GroupWriter writer : writers) {
+            for (int index = 0; index < writer.getLayout().getFeatures().size(); index++, slot++) {
+                writerBySlot[slot] = writer;
+                featureIndexBySlot[slot] = index;
+            }
+        }
+    }
+
+    static PackedChunk packChunk(LoadSchema schema, Chunk chunk) {
+        ChunkPacker packer = new ChunkPacker(schema);
+        chunk.decodeRows(packer);
+        return new PackedChunk(packer.writes, packer.invalidRows);
+    }
+
+    @Override
+    public void setNull(int slot) {
+        claimFeature(slot, "null").setNull(featureIndexBySlot[slot]);
+    }
+
+    @Override
+    public void setLong(int slot, long value) {
+        if (slot == ID_SLOT) {
+            claimSlot(slot);
+            entityId = value;
+        } else {
+            claimFeature(slot, "an integer").setLong(featureIndexBySlot[slot], value);
+        }
+    }
+
+    @Override
+    public void setDouble(int slot, double value) {
+        claimFeature(slot, "a floating-point number").setDouble(featureIndexBySlot[slot], value);
+    }
+
+    @Override
+    public void setText(int slot, String text) {
+        if (slot == ID_SLOT) {
+            setLong(slot, ValueJson.parseEntityId(text, slotNames.get(ID_SLOT)));
+        } else {
+            claimFeature(slot, "text").setText(featureIndexBySlot[slot], text);
+        }
+    }
+
+    @Override
+    public void setLongs(int slot, long[] values) {
+        claimFeature(slot, "an array").setLongs(featureIndexBySlot[slot], values, 0, values.length);
+    }
+
+    @Override
+    public void setDoubles(int slot, double[] values) {
+        claimFeature(slot, "an array").setDoubles(featureIndexBySlot[slot], values, 0, values.length);
+    }
+
+    @Override
+    public void setTexts(int slot, String[] texts) {
+        GroupWriter writer = claimFeature(slot, "an array");
+        Feature feature = writer.getLayout().getFeatures().get(featureIndexBySlot[slot]);
+        if (feature.isScalar()) {
+            throw invalidArgument("feature '%s' has an array value, expected a scalar", feature.name());
+        }
+        writer.setValue(featureIndexBySlot[slot], FeatureValue.parse(feature, texts));
+    }
+
+    /** Marks a feature as set in the current row, and returns its writer. */
+    private GroupWriter claimFeature(int slot, String valueDescription) {
+        if (slot == ID_SLOT) {
+            throw invalidArgument(
+                    "%s is %s, expected a signed 64-bit integer", slotNames.get(ID_SLOT), valueDescription);
+        }
+        claimSlot(slot);
+        return writerBySlot[slot];
+    }
+
+    private void claimSlot(int slot) {
+        if (lastRowNumberBySlot[slot] == rowNumber) {
+            throw invalidArgument("the row has two values for '%s'", slotNames.get(slot));
+        }
+        lastRowNumberBySlot[slot] = rowNumber;
+    }
+
+    @Override
+    public void finishRow() {
+        if (lastRowNumberBySlot[ID_SLOT] != rowNumber) {
+            throw invalidArgument("the row has no '%s'", slotNames.get(ID_SLOT));
+        }
+        List<PackedGroup> groups = new ArrayList<>(writers.size());
+        for (GroupWriter writer : writers) {
+            groups.add(writer.finish());
+        }
+        writes.add(new EntityWrite(entityId, groups));
+        rowNumber++;
+    }
+
+    @Override
+    public void rejectRow(RowError error) {
+        writers.forEach(GroupWriter::reset);
+        invalidRows.add(new InvalidRow(writes.size(), error));
+        rowNumber++;
+    }
+}

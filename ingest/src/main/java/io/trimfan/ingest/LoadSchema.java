@@ -1,0 +1,156 @@
+package io.trimfan.ingest;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.ingest.file.ColumnResolver.normalizeName;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.ingest.file.ColumnResolver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * The groups that a load writes, and the columns that supply them. Slot 0 is the entity ID; the features follow in
+ * group order. Thread-safe.
+ */
+final class LoadSchema implements ColumnResolver {
+    static final int ID_SLOT = 0;
+    private static final int MAX_REPORTED_NAMES = 20;
+
+    private final Catalog catalog;
+    private final LoadOptions options;
+    private final List<GroupLayout> layouts;
+    private final List<String> slotNames = new ArrayList<>();
+    private final Map<String, Integer> slotsByName = new HashMap<>();
+    private final ListMultimap<String, String> namesByNormalizedName = ArrayListMultimap.create();
+    private final Set<String> ignoredColumns = ConcurrentHashMap.newKeySet();
+
+    LoadSchema(Catalog catalog, LoadOptions options) {
+        this.catalog = catalog;
+        this.options = options;
+        layouts = selectGroups(catalog, options.scope(), options.groupNames()).stream()
+                .map(GroupLayout::of)
+                .toList();
+        String idColumn = options.readOptions().idColumn();
+        slotNames.add(idColumn);
+        layouts.forEach(layout -> layout.getFeatures().forEach(feature -> slotNames.add(feature.name())));
+        for (String name : slotNames) {
+            if (slotsByName.put(name, slotsByName.size()) != null) {
+                throw invalidArgument("the ID column '%s' is also a feature of the loaded groups", name);
+            }
+        }
+        namesByNormalizedName.put(normalizeName(idColumn), idColumn);
+        catalog.getFeatures()
+                .forEach(feature -> namesByNormalizedName.put(normalizeName(feature.name()), feature.name()));
+    }
+
+    private static List<FeatureGroup> selectGroups(Catalog catalog, Scope scope, List<String> groupNames) {
+        List<FeatureGroup> groups = catalog.getGroups(scope);
+        List<String> knownNames = groups.stream().map(FeatureGroup::name).toList();
+        if (groups.isEmpty()) {
+            throw invalidArgument("the catalog has no %s features; add them with 'catalog apply'", scope);
+        }
+        if (groupNames.isEmpty() && groups.size() > 1) {
+            throw invalidArgument("--group is required, because scope %s has several groups: %s", scope, knownNames);
+        }
+        for (String name : groupNames) {
+            if (!knownNames.contains(name)) {
+                throw invalidArgument("the catalog has no %s group '%s', expected one of %s", scope, name, knownNames);
+            }
+        }
+        return groups.stream()
+                .filter(group -> groupNames.isEmpty() || groupNames.contains(group.name()))
+                .toList();
+    }
+
+    List<GroupLayout> getLayouts() {
+        return layouts;
+    }
+
+    List<String> getSlotNames() {
+        return slotNames;
+    }
+
+    /** Returns the first few names of columns that were not read. */
+    List<String> getIgnoredColumns() {
+        return ignoredColumns.stream().sorted().toList();
+    }
+
+    @Override
+    public int[] resolveHeader(List<String> names) {
+        // A column with the exact name takes precedence over one that only resembles it, such as ID beside id.
+        Set<String> exactNames = Set.copyOf(names);
+        Map<Integer, String> namesBySlot = new HashMap<>();
+        int[] slots = new int[names.size()];
+        for (int index = 0; index < slots.length; index++) {
+            String name = names.get(index);
+            String resolvedName = resolveName(name);
+            slots[index] = findSlot(exactNames.contains(resolvedName) ? name : resolvedName);
+            String earlierName = namesBySlot.put(slots[index], name);
+            if (slots[index] != IGNORED && earlierName != null) {
+                throw invalidArgument("columns '%s' and '%s' both supply '%s'", earlierName, name, resolvedName);
+            }
+        }
+        List<String> missingNames = IntStream.range(0, slotNames.size())
+                .filter(slot -> !namesBySlot.containsKey(slot))
+                .mapToObj(slotNames::get)
+                .toList();
+        if (!missingNames.isEmpty()) {
+            throw invalidArgument(
+                    "%d of %d required columns are missing: %s",
+                    missingNames.size(),
+                    slotNames.size(),
+                    missingNames.stream().limit(MAX_REPORTED_NAMES).toList());
+        }
+        return slots;
+    }
+
+    // An unknown key is an error by default: were it a misspelled nullable feature, that feature would become null.
+    @Override
+    public int resolveKey(String name) {
+        Integer slot = slotsByName.get(name);
+        if (slot != null) {
+            return slot;
+        }
+        String resolvedName = resolveName(name);
+        Feature feature = catalog.findFeature(resolvedName);
+        boolean isKnown =
+                slotsByName.containsKey(resolvedName) || (feature != null && feature.scope() == options.scope());
+        if (!isKnown && !options.ignoreUnknownKeys()) {
+            throw invalidArgument(
+                    "key '%.300s' is not a %s feature in the catalog; --ignore-unknown-keys skips it",
+                    name, options.scope());
+        }
+        return findSlot(resolvedName);
+    }
+
+    /** Returns the only known name that resembles {@code name}, or else {@code name} itself. */
+    private String resolveName(String name) {
+        List<String> matches = namesByNormalizedName.get(normalizeName(name));
+        return matches.size() == 1 ? matches.getFirst() : name;
+    }
+
+    private int findSlot(String name) {
+        int slot = slotsByName.getOrDefault(name, IGNORED);
+        if (slot == IGNORED && !name.isEmpty() && ignoredColumns.size() < MAX_REPORTED_NAMES) {
+            ignoredColumns.add(name);
+        }
+        return slot;
+    }
+
+    @Override
+    public void rejectColumnType(int slot, String typeName) {
+        throw invalidArgument(
+                "'%s' has type %s, expected a number or an array of numbers", slotNames.get(slot), typeName);
+    }
+}

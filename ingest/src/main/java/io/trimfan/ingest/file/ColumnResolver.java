@@ -1,0 +1,30 @@
+package io.trimfan.ingest.file;
+
+import com.google.common.base.CharMatcher;
+import java.text.Normalizer;
+import java.util.List;
+import java.util.Locale;
+
+/** Maps the column names of a file to the slots of a {@link RowSink}. */
+public interface ColumnResolver {
+    /** The slot of a column that is not read. */
+    int IGNORED = -1;
+
+    /** Returns the slot of each column of a CSV or Parquet file. */
+    int[] resolveHeader(List<String> names);
+
+    /** Returns the slot of a key of a JSON object. Runs on the thread that decodes the chunk. */
+    int resolveKey(String name);
+
+    /** Reports a column whose type no feature can have. If this returns, the reader skips the column's values. */
+    void rejectColumnType(int slot, String typeName);
+
+    /** Returns a form of {@code name} that ignores letter case, and whether spaces, hyphens or underscores join words. */
+    static String normalizeName(String name) {
+        String composed = Normalizer.normalize(name.strip(), Normalizer.Form.NFC);
+        return CharMatcher.whitespace()
+                .or(CharMatcher.anyOf("-_"))
+                .collapseFrom(composed, '_')
+                .toLowerCase(Locale.ROOT);
+    }
+}

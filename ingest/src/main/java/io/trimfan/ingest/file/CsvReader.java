@@ -1,0 +1,184 @@
+package io.trimfan.ingest.file;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.ingest.file.CsvTokenizer.CsvRecord;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A table with a header, as spreadsheets, databases and data frame libraries export it. */
+final class CsvReader implements FeatureFileReader {
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+    private static final int HEADER_SEARCH_LENGTH = 1 << 22;
+    private static final int HEADER_SEARCH_LINES = 30;
+    private static final int CHUNK_LENGTH = 1 << 18;
+    private static final Set<String> NULL_TEXTS =
+            Set.of("", "null", "NULL", "None", "NA", "N/A", "#N/A", "<NA>", "\\N");
+
+    /** A number whose comma cannot be a thousands separator. */
+    private static final Pattern DECIMAL_COMMA =
+            Pattern.compile("[+-]?(?![1-9]\\d{0,2},\\d{3}$)\\d*,\\d+([eE][+-]?\\d+)?");
+
+    private static final Splitter COMMA_SPLITTER = Splitter.on(',').trimResults();
+    private static final Splitter WHITESPACE_SPLITTER =
+            Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
+
+    private record Header(char separator, long lineNumber, List<String> names) {}
+
+    private final Path file;
+    private final TextInput input;
+    private final CsvTokenizer tokenizer;
+    private final List<String> names;
+    private final int[] slots;
+    private final boolean decimalComma;
+    private List<CsvRecord> firstRecords;
+
+    CsvReader(Path file, TextInput input, ReadOptions options, ColumnResolver resolver) throws IOException {
+        this.file = file;
+        this.input = input;
+        Header header = findHeader(input.peekText(HEADER_SEARCH_LENGTH), options);
+        names = header.names();
+        slots = resolver.resolveHeader(names);
+        tokenizer = new CsvTokenizer(input.reader(), header.separator());
+        CsvRecord skipped;
+        do {
+            skipped = tokenizer.readRecord();
+        } while (skipped != null && skipped.lineNumber() < header.lineNumber());
+        firstRecords = readRecords(tokenizer);
+        decimalComma = options.decimalComma() || firstRecords.stream().anyMatch(this::hasDecimalComma);
+    }
+
+    /** The header is the record that names the ID column, under the separator that gives it the most fields. */
+    private static Header findHeader(String prefix, ReadOptions options) throws IOException {
+        List<Header> candidates = new ArrayList<>();
+        for (char separator : SEPARATORS) {
+            CsvTokenizer tokenizer = new CsvTokenizer(new StringReader(prefix), separator);
+            try {
+                CsvRecord record = tokenizer.readRecord();
+                while (record != null && record.lineNumber() <= HEADER_SEARCH_LINES) {
+                    if (record.fields().stream().anyMatch(options::isIdColumn)) {
+                        candidates.add(new Header(separator, record.lineNumber(), record.fields()));
+                        break;
+                    }
+                    record = tokenizer.readRecord();
+                }
+            } catch (TrimfanException _) {
+                // Quoted fields are malformed under any separator but the file's own.
+            }
+        }
+        return candidates.stream()
+                .max(Comparator.comparingInt(header -> header.names().size()))
+                .orElseThrow(() -> invalidArgument(
+                        "expected JSON Lines, Parquet, or CSV whose header has the column '%s' within the first %d lines;"
+                                + " --id-column selects another name",
+                        options.idColumn(), HEADER_SEARCH_LINES));
+    }
+
+    private boolean hasDecimalComma(CsvRecord record) {
+        return IntStream.range(0, Math.min(slots.length, record.fields().size()))
+                .filter(index -> slots[index] != ColumnResolver.IGNORED)
+                .anyMatch(index ->
+                        DECIMAL_COMMA.matcher(record.fields().get(index)).matches());
+    }
+
+    private static List<CsvRecord> readRecords(CsvTokenizer tokenizer) throws IOException {
+        List<CsvRecord> records = new ArrayList<>();
+        long length = 0;
+        while (length < CHUNK_LENGTH) {
+            CsvRecord record = tokenizer.readRecord();
+            if (record == null) {
+                break;
+            }
+            records.add(record);
+            length += record.textLength() + record.fields().size();
+        }
+        return records;
+    }
+
+    @Override
+    public @Nullable Chunk readChunk() throws IOException {
+        List<CsvRecord> records = firstRecords.isEmpty() ? readRecords(tokenizer) : firstRecords;
+        firstRecords = List.of();
+        return records.isEmpty() ? null : sink -> records.forEach(record -> decodeRecord(record, sink));
+    }
+
+    private void decodeRecord(CsvRecord record, RowSink sink) {
+        List<String> fields = record.fields();
+        if (fields.equals(names)) {
+            return; // Concatenated exports repeat the header.
+        }
+        int index = slots.length;
+        try {
+            checkFieldCount(fields);
+            for (index = 0; index < slots.length; index++) {
+                if (slots[index] != ColumnResolver.IGNORED) {
+                    decodeField(fields.get(index), index, sink);
+                }
+            }
+            sink.finishRow();
+        } catch (TrimfanException e) {
+            sink.rejectRow(
+                    RowError.ofLine(file, record.lineNumber(), index < slots.length ? index + 1 : 0, e.getMessage()));
+        }
+    }
+
+    // An empty surplus field is an error too: an unquoted separator may have moved a trailing null there.
+    private void checkFieldCount(List<String> fields) {
+        if (fields.size() != names.size()) {
+            throw invalidArgument("the row has %d columns, and the header has %d", fields.size(), names.size());
+        }
+    }
+
+    private void decodeField(String text, int index, RowSink sink) {
+        if (NULL_TEXTS.contains(text)) {
+            sink.setNull(slots[index]);
+        } else if ((text.startsWith("[") && text.endsWith("]")) || (text.startsWith("{") && text.endsWith("}"))) {
+            // JSON writes [1, 2], NumPy [1 2] and PostgreSQL {1,2}.
+            Splitter splitter = text.contains(",") ? COMMA_SPLITTER : WHITESPACE_SPLITTER;
+            sink.setTexts(
+                    slots[index],
+                    splitter.splitToStream(text.substring(1, text.length() - 1))
+                            .limit(Feature.MAX_LIST_LENGTH + 1L)
+                            .toArray(String[]::new));
+        } else {
+            sink.setText(slots[index], normalizeNumber(text, names.get(index)));
+        }
+    }
+
+    private String normalizeNumber(String text, String columnName) {
+        char otherMark = decimalComma ? '.' : ',';
+        if (text.indexOf(otherMark) >= 0
+                && CharMatcher.anyOf("0123456789+-.,eE").matchesAllOf(text)) {
+            throw invalidArgument(
+                    "value '%.100s' of '%s' is ambiguous: %s",
+                    text,
+                    columnName,
+                    decimalComma
+                            ? "the file uses decimal commas; use one decimal mark and no thousands separators"
+                            : "pass --decimal-comma if the comma is the decimal mark, or remove thousands separators");
+        }
+        return decimalComma ? text.replace(',', '.') : text;
+    }
+
+    @Override
+    public double getProgress() {
+        return input.getProgress();
+    }
+
+    @Override
+    public void close() throws IOException {
+        input.close();
+    }
+}

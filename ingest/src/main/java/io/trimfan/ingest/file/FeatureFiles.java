@@ -1,0 +1,76 @@
+package io.trimfan.ingest.file;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
+import io.trimfan.core.TrimfanException;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds and opens feature files. */
+public final class FeatureFiles {
+    private static final int FORMAT_PREFIX_LENGTH = 4096;
+
+    private FeatureFiles() {}
+
+    /**
+     * Replaces each directory by the files below it, sorted by path. Names that start with a dot or an underscore are
+     * skipped, as Spark and Hive skip them.
+     */
+    public static List<Path> listFiles(List<Path> paths) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path path : paths) {
+            try (Stream<Path> entries = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+                List<Path> found = entries.filter(
+                                entry -> !Files.isDirectory(entry) && !isHidden(path.relativize(entry)))
+                        .sorted()
+                        .toList();
+                if (found.isEmpty()) {
+                    throw invalidArgument("directory %s contains no feature files", path);
+                }
+                files.addAll(found);
+            }
+        }
+        return files;
+    }
+
+    private static boolean isHidden(Path relativePath) {
+        return Streams.stream(relativePath)
+                .map(Path::toString)
+                .anyMatch(name -> name.startsWith(".") || name.startsWith("_"));
+    }
+
+    /** Opens a JSON Lines, CSV or Parquet file, recognized by its content. */
+    public static FeatureFileReader openFile(Path file, ReadOptions options, ColumnResolver resolver)
+            throws IOException {
+        TextInput input = TextInput.open(file);
+        try {
+            String prefix = input.peekText(FORMAT_PREFIX_LENGTH).stripLeading();
+            if (prefix.startsWith("PAR1")) {
+                input.close();
+                return ParquetReader.open(file, resolver);
+            }
+            if (prefix.isEmpty() || prefix.startsWith("{") || prefix.startsWith("[")) {
+                return new JsonLinesReader(file, input, resolver);
+            }
+            return new CsvReader(file, input, options, resolver);
+        } catch (IOException | RuntimeException e) {
+            input.close();
+            throw e;
+        }
+    }
+
+    /** Returns the error for a file that cannot be read any further. */
+    public static TrimfanException createReadError(Path file, Exception failure) {
+        String cause = failure instanceof TrimfanException
+                ? failure.getMessage()
+                : "cannot be read: " + Throwables.getRootCause(failure);
+        return new TrimfanException(TrimfanException.Code.INVALID_ARGUMENT, failure, "%s: %s", file, cause);
+    }
+}

@@ -1,0 +1,26 @@
+package io.trimfan.ingest.file;
+
+/**
+ * Receives values in the form in which a file holds them. A <em>slot</em> is the number that the {@link
+ * ColumnResolver} gave the value's column. A method refuses the current row by throwing {@code TrimfanException}.
+ */
+public interface RowSink {
+    void setNull(int slot);
+
+    void setLong(int slot, long value);
+
+    void setDouble(int slot, double value);
+
+    void setText(int slot, String text);
+
+    void setLongs(int slot, long[] values);
+
+    void setDoubles(int slot, double[] values);
+
+    void setTexts(int slot, String[] texts);
+
+    void finishRow();
+
+    /** Discards the values of the current row. */
+    void rejectRow(RowError error);
+}

@@ -1,0 +1,105 @@
+package io.trimfan.ingest;
+
+import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.ingest.TestLoad.AGE;
+import static io.trimfan.ingest.TestLoad.CTR;
+import static io.trimfan.ingest.TestLoad.TAGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.value.FeatureValue;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ParquetFormatTest {
+    private static final String QUERY = """
+            SELECT 'text' AS note, if(i % 5 = 0, NULL, range(i, i + i % 3)) AS tags, (i % 100)::TINYINT AS AGE,
+                   {'a': 1, 'b': 2} AS nested, if(i % 7 = 0, i / 4, NULL)::FLOAT AS ctr_7d, i AS id
+            FROM range(5000) numbers(i)""";
+
+    @AutoClose
+    final TestLoad load = new TestLoad();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"uncompressed", "snappy", "zstd", "gzip", "lz4"})
+    void loadsEveryRowGroup(String compression) throws Exception {
+        LoadSummary summary = load.loadFile(load.writeParquet(QUERY, compression));
+
+        assertThat(summary.error()).isNull();
+        assertThat(summary.ignoredColumns()).containsExactly("nested", "note");
+        for (long id = 0; id < 5000; id++) {
+            long[] tags = LongStream.range(id, id + id % 3).toArray();
+            assertThat(load.fetchValues(id))
+                    .isEqualTo(Map.of(
+                            "age", FeatureValue.ofLongs(AGE, id % 100),
+                            "ctr_7d", id % 7 == 0 ? FeatureValue.ofDoubles(CTR, id / 4.0) : FeatureValue.NULL,
+                            "tags", id % 5 == 0 ? FeatureValue.NULL : FeatureValue.ofLongs(TAGS, tags)));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            true                          | BOOL    | true
+            4294967295::UINTEGER          | INT64   | 4294967295
+            9223372036854775807::UBIGINT  | INT64   | 9223372036854775807
+            (-5)::SMALLINT                | INT8    | -5
+            3::DOUBLE                     | INT32   | 3
+            0.1::DOUBLE                   | FLOAT16 | 0.1
+            (-1.25)::DECIMAL(9, 2)        | FLOAT64 | -1.25
+            (-1.25)::DECIMAL(30, 10)      | FLOAT64 | -1.25
+            '9007199254740993'            | INT64   | 9007199254740993
+            """)
+    void convertsColumnToFeatureType(String expression, ValueType type, String expectedValue) throws Exception {
+        Feature feature = Feature.of("stats.value", CANDIDATE, type);
+        load.features = List.of(feature);
+        String query = "SELECT 'text' AS note, '1' AS id, %s AS \"stats.value\"".formatted(expression);
+
+        assertThat(load.loadFile(load.writeParquet(query, "snappy")).error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry(feature.name(), FeatureValue.parse(feature, expectedValue));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            if(id = 4500, 200, 1)::UTINYINT AS AGE | 4500 | row 4501, column 3: value 200 does not fit
+            18446744073709551615::UBIGINT AS id    | 0    | row 1, column 6: id is '18446744073709551615'
+            id::DOUBLE AS id                       | 0    | id is a floating-point number
+            nullif(id, 70) AS id                   | 70   | row 71, column 6: id is null
+            nullif(AGE, 2) AS AGE                  | 2    | row 3, column 3: feature 'age' is null
+            [1, NULL] AS tags                      | 0    | 'tags' has a null element at index 1
+            [[1]] AS tags                          | 0    | 'tags' has type struct, map or nested list
+            DATE '1970-01-02' AS AGE               | 0    | 'age' has type DATE
+            """)
+    void stopsAtValueThatDoesNotFit(String replacement, long expectedRowCount, String expectedText) throws Exception {
+        LoadSummary summary = load.loadFile(
+                load.writeParquet("SELECT * REPLACE (%s) FROM (%s)".formatted(replacement, QUERY), "snappy"));
+
+        assertThat(summary.error()).contains("rows.parquet", expectedText);
+        assertThat(summary.writtenRowCount()).isEqualTo(expectedRowCount);
+    }
+
+    @Test
+    void acceptsFileWithoutRows() throws Exception {
+        LoadSummary summary = load.loadFile(load.writeParquet(QUERY + " LIMIT 0", "snappy"));
+
+        assertThat(summary.error()).isNull();
+        assertThat(summary.completedFileCount()).isOne();
+    }
+
+    @Test
+    void refusesTruncatedFile() throws Exception {
+        byte[] bytes = Files.readAllBytes(load.writeParquet(QUERY, "snappy"));
+        Path file = Files.write(load.directory.resolve("truncated.parquet"), Arrays.copyOf(bytes, bytes.length / 2));
+
+        assertThat(load.loadFile(file).error()).contains("truncated.parquet: cannot be read");
+    }
+}

@@ -1,0 +1,158 @@
+package io.trimfan.ingest;
+
+import static io.trimfan.ingest.TestLoad.AGE;
+import static io.trimfan.ingest.TestLoad.CTR;
+import static io.trimfan.ingest.TestLoad.TAGS;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.ingest.file.ReadOptions;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class TextFormatsTest {
+    private static final String HEADER = "id,ctr_7d,age,tags\n";
+    private static final String CSV = HEADER + "9007199254740993,0.25,-3,\"[4,5]\"\n2,,7,[]\n";
+    private static final String JSON_LINES = """
+            {"id":9007199254740993,"ctr_7d":0.25,"age":-3,"tags":[4,"5"]}
+            {"tags":[],"age":7,"id":"2"}
+            """;
+
+    @AutoClose
+    final TestLoad load = new TestLoad();
+
+    static List<String> listEquivalentFiles() {
+        return List.of(
+                CSV,
+                "\uFEFF" + CSV.replace("\n", "\r\n").strip(),
+                "Export of posts\n\nID; CTR 7d ;Age;Tags;Note\n;;;;\n9007199254740993;0,25;-3;[4 5];a\n\n2;NA;7;[];b\n",
+                "tags\tid\tage\tctr_7d\n{4,5}\t9007199254740993\t-3.0\t2.5e-1\n{}\t2\t7\t\\N\n",
+                "id\tctr_7d\tage\ttags\n9007199254740993\t.25\t-3\t[4, 5]\n2\t\t7\t[]\n",
+                CSV + CSV,
+                JSON_LINES,
+                "\uFEFF\n"
+                        + JSON_LINES
+                                .replace("\n", "\r\n\r\n")
+                                .replace("age", "AGE")
+                                .strip(),
+                JSON_LINES.replace("\"age\":7", "\"age\":7,\"ctr_7d\":NaN"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listEquivalentFiles")
+    void equivalentFilesGiveEqualRows(String text) throws IOException {
+        assertSampleRows(load.loadText(text));
+    }
+
+    @Test
+    void readsCompressedUtf16() throws IOException {
+        Path file = load.directory.resolve("rows.csv.gz");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write(CSV.getBytes(UTF_16));
+        }
+
+        assertSampleRows(load.loadFile(file));
+    }
+
+    private void assertSampleRows(LoadSummary summary) {
+        assertThat(summary.error()).isNull();
+        assertThat(load.fetchValues(9007199254740993L))
+                .isEqualTo(Map.of(
+                        "ctr_7d",
+                        FeatureValue.ofDoubles(CTR, 0.25),
+                        "age",
+                        FeatureValue.ofLongs(AGE, -3),
+                        "tags",
+                        FeatureValue.ofLongs(TAGS, 4, 5)));
+        assertThat(load.fetchValues(2))
+                .isEqualTo(Map.of(
+                        "ctr_7d",
+                        FeatureValue.NULL,
+                        "age",
+                        FeatureValue.ofLongs(AGE, 7),
+                        "tags",
+                        FeatureValue.ofLongs(TAGS)));
+    }
+
+    static List<Arguments> listInvalidFiles() {
+        return List.of(
+                arguments("line 4, column 3: value 128 does not fit feature 'age'", "\n" + HEADER + "\n1,,128,\n"),
+                arguments("line 2, column 3: value '1.5' does not fit", HEADER.replace("\n", "\r\n") + "1,,1.5,"),
+                arguments("line 2, column 3: feature 'age' is null", HEADER + "1,,,"),
+                arguments("column 2: value 1.0E39 does not fit", HEADER + "1,1e39,1,"),
+                arguments("column 1: id is '1.23457E+17'", HEADER + "1.23457E+17,,1,"),
+                arguments("column 2: value '1,234' of 'ctr_7d' is ambiguous", HEADER + "1,\"1,234\",1,"),
+                arguments("column 3: value '1.000' of 'age' is ambiguous", "id;ctr_7d;age;tags\n1;0,5;1.000;"),
+                arguments("line 2: the row has 5 columns, and the header has 4", HEADER + "1,0,5,1,"),
+                arguments("line 2 is not valid CSV", HEADER + "1,\"0.5,1,\n2,,1,\n"),
+                arguments("missing: [ctr_7d, tags]", "id,age\n1,1"),
+                arguments("columns 'age' and 'age' both supply", "id,ctr_7d,age,tags,age\n"),
+                arguments("--id-column", "post_id,ctr_7d,age,tags\n"),
+                arguments("line 2, column 15: value 300 does not fit", "\n{\"id\":1,\"age\":300}"),
+                arguments("line 1: feature 'age' is missing", "{\"id\":1}"),
+                arguments("line 1: the row has no 'id'", "{\"age\":1}"),
+                arguments("key 'ctr_7' is not a candidate feature", "{\"id\":1,\"age\":1,\"ctr_7\":1}"),
+                arguments("two values for 'age'", "{\"id\":1,\"age\":1,\"age\":2}"),
+                arguments("expected a scalar", "{\"id\":1,\"age\":[1]}"),
+                arguments("expected an array", "{\"id\":1,\"age\":1,\"tags\":1}"),
+                arguments("value 'null' does not fit", "{\"id\":1,\"age\":1,\"tags\":[null]}"),
+                arguments("more than 65536 IDs", "{\"id\":1,\"age\":1,\"tags\":[" + "1,".repeat(70_000) + "1]}"),
+                arguments("one complete JSON object per line", "{\n\"id\":1}"),
+                arguments("one complete JSON object per line", "[{\"id\":1,\"age\":1}]"));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listInvalidFiles")
+    void invalidFileWritesNothingAndNamesTheCause(String expectedText, String text) throws IOException {
+        LoadSummary summary = load.loadText(text);
+
+        assertThat(summary.error())
+                .startsWith(load.directory.resolve("rows").toString())
+                .contains(expectedText);
+        assertThat(summary.writtenRowCount()).isZero();
+        assertThat(load.fetchValues(1)).isNull();
+    }
+
+    @Test
+    void optionsResolveAmbiguousFile() throws IOException {
+        load.readOptions = new ReadOptions("post_id", true);
+
+        assertThat(load.loadText("Post ID;ctr_7d;age;tags\n1;1,250;1;").error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry("ctr_7d", FeatureValue.ofDoubles(CTR, 1.25));
+    }
+
+    @Test
+    void mutatedFilesLoadOrFailWithLocatedError() throws IOException {
+        Random random = new Random(1);
+        String alphabet = "\"\\,;\t\n\r[]{}:-.e09 \0";
+        for (int trial = 0; trial < 500; trial++) {
+            StringBuilder text = new StringBuilder(random.nextBoolean() ? CSV : JSON_LINES);
+            for (int count = random.nextInt(1, 4); count > 0; count--) {
+                text.setCharAt(random.nextInt(text.length()), alphabet.charAt(random.nextInt(alphabet.length())));
+            }
+            Path file = load.writeText("rows", text.toString());
+
+            String error = load.loadFile(file, null).error();
+
+            if (error != null) {
+                assertThat(error)
+                        .as(text.toString())
+                        .startsWith(file.toString())
+                        .doesNotContain("Exception");
+            }
+        }
+    }
+}

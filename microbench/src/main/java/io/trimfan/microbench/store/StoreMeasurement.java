@@ -1,0 +1,81 @@
+package io.trimfan.microbench.store;
+
+import static io.trimfan.core.catalog.Scope.CANDIDATE;
+
+import com.google.common.base.Stopwatch;
+import io.trimfan.bench.generator.Dataset;
+import io.trimfan.bench.generator.RowPacker;
+import io.trimfan.bench.workload.Workload;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.store.BulkWriter;
+import io.trimfan.store.EntityWrite;
+import io.trimfan.store.FeatureStore;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+
+/**
+ * Loads the main job's candidates into a scratch store, then fetches their cache misses through two clients while
+ * updates run. Arguments: {@code URI FETCHES_PER_SECOND [SERVER_PID...]}.
+ */
+public final class StoreMeasurement {
+    static final int ROW_COUNT = 1_000_000;
+    static final int IDS_PER_FETCH = 170;
+    private static final int ROWS_PER_WRITE = 1000;
+    private static final int UPDATES_PER_SECOND = 2000;
+    private static final int DISTINCT_ROW_COUNT = 10_000;
+
+    private StoreMeasurement() {}
+
+    public static void main(String[] arguments) {
+        int fetchesPerSecond = Integer.parseInt(arguments[1]);
+        List<ProcessHandle> servers = OpenLoop.findProcesses(List.of(arguments).subList(2, arguments.length));
+        RowPacker packer =
+                new RowPacker(new Dataset(Workload.read(Path.of("workloads/wanderpost.json"))).getFeatures(CANDIDATE));
+        List<PackedGroup> groups = LongStream.range(0, DISTINCT_ROW_COUNT)
+                .mapToObj(packer::packRow)
+                .toList();
+        LongFunction<EntityWrite> writeFactory =
+                id -> new EntityWrite(id, List.of(groups.get((int) (id % groups.size()))));
+        try (FeatureStore first = FeatureStore.open(arguments[0]);
+                FeatureStore second = FeatureStore.open(arguments[0])) {
+            loadRows(first, writeFactory);
+            for (String phase : List.of("warm-up", "measured")) {
+                int seconds = phase.equals("measured") ? 15 : 8;
+                CompletableFuture<String> updates = CompletableFuture.supplyAsync(() -> OpenLoop.runOperations(
+                        UPDATES_PER_SECOND,
+                        seconds,
+                        servers,
+                        random -> first.writeRows(CANDIDATE, List.of(writeFactory.apply(random.nextLong(ROW_COUNT))))));
+                String fetches = OpenLoop.runOperations(
+                        fetchesPerSecond,
+                        seconds,
+                        servers,
+                        random -> (random.nextBoolean() ? first : second)
+                                .fetchRows(
+                                        CANDIDATE,
+                                        random.longs(IDS_PER_FETCH, 0, ROW_COUNT)
+                                                .toArray())
+                                .thenAccept(rows -> Arrays.stream(rows).forEach(Objects::requireNonNull)));
+                System.out.printf("%s fetches: %s%n%s updates: %s%n", phase, fetches, phase, updates.join());
+            }
+        }
+    }
+
+    private static void loadRows(FeatureStore store, LongFunction<EntityWrite> writeFactory) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        BulkWriter writer = new BulkWriter(store, CANDIDATE);
+        for (long firstId = 0; firstId < ROW_COUNT; firstId += ROWS_PER_WRITE) {
+            writer.writeRows(LongStream.range(firstId, firstId + ROWS_PER_WRITE)
+                    .mapToObj(writeFactory)
+                    .toList());
+        }
+        String submitted = stopwatch.toString();
+        writer.awaitCompletion();
+        System.out.printf("load: submitted in %s, acknowledged in %s%n", submitted, stopwatch);
+    }
+}
