@@ -26,6 +26,9 @@ final class PartitionCall {
     /** The share of the timeout after which a silent replica is presumed to have failed. */
     private static final int SILENCE_DIVISOR = 5;
 
+    /** The share of the timeout after which completeness takes precedence over the hedge budget. */
+    private static final int FAILOVER_DIVISOR = 2;
+
     private final FanOut fanOut;
     private final FrameSender sender;
     private final PartitionTarget target;
@@ -86,8 +89,14 @@ final class PartitionCall {
                 connection -> isEligible(connection) && connection.getSilenceNanos(checkNanos) < hedgeDelayNanos,
                 checkNanos);
         boolean presumedFailed = latest.connection.getSilenceNanos(checkNanos) >= timeoutNanos / SILENCE_DIVISOR;
-        if (other != null && other.tryWithdrawHedgeBudget(frame.requiredBytes(), presumedFailed)) {
+        if (other == null) {
+            return;
+        }
+        if (other.tryWithdrawHedgeBudget(frame.requiredBytes(), presumedFailed)) {
             sendAttempt(other, AttemptKind.HEDGE);
+        } else if (checkNanos - frame.sentNanos() >= timeoutNanos / FAILOVER_DIVISOR && !other.isEjected()) {
+            // Bounded all the same: the ejected replica gets no new requests, and overload ejects both.
+            sendAttempt(other, AttemptKind.FAILOVER);
         }
     }
 

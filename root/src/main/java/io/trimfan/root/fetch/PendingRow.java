@@ -5,4 +5,4 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One row of a store call in progress. */
-record PendingRow(CompletableFuture<@Nullable Row[]> batch, int batchIndex) {}
+record PendingRow(CompletableFuture<@Nullable Row[]> batch, int batchIndex, long startNanos) {}

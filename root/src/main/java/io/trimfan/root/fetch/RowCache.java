@@ -60,7 +60,7 @@ public final class RowCache {
     /** Takes what the cache has, and starts fetching the rest. */
     public RowLookup lookUpRows(Scope scope, long[] ids, RequiredGroups groups, long nowNanos) {
         RowLookup lookup = new RowLookup(ids);
-        Batch batch = new Batch(scope, nowNanos);
+        Batch batch = new Batch(scope, groups, nowNanos);
         for (int index = 0; index < ids.length; index++) {
             Key key = new Key(scope, ids[index]);
             Entry entry = entries.getIfPresent(key);
@@ -92,29 +92,36 @@ public final class RowCache {
 
     private static boolean isSufficient(Entry entry, Scope scope, RequiredGroups groups, long nowNanos) {
         return (entry.row != null && groups.isSatisfiedBy(scope, entry.row))
-                || (nowNanos - entry.fetchedNanos < MAX_ABSENCE_AGE_NANOS
-                        && entry.fetchedNanos - groups.extendedNanos() >= 0);
+                || isRecent(entry.fetchedNanos, groups, nowNanos);
+    }
+
+    /** Whether a fetch began recently enough that whatever it finds absent may be treated as absent. */
+    private static boolean isRecent(long fetchNanos, RequiredGroups groups, long nowNanos) {
+        return nowNanos - fetchNanos < MAX_ABSENCE_AGE_NANOS && fetchNanos - groups.extendedNanos() >= 0;
     }
 
     /** The rows that one lookup fetches itself. */
     private final class Batch {
         private final Scope scope;
+        private final RequiredGroups groups;
         private final long startNanos;
         private final List<Key> keys = new ArrayList<>();
         private final CompletableFuture<@Nullable Row[]> result = new CompletableFuture<>();
 
-        Batch(Scope scope, long startNanos) {
+        Batch(Scope scope, RequiredGroups groups, long startNanos) {
+            this.groups = groups;
             this.scope = scope;
             this.startNanos = startNanos;
         }
 
         @CanIgnoreReturnValue
         PendingRow requestRow(Key key) {
-            PendingRow pendingRow = new PendingRow(result, keys.size());
-            PendingRow earlier = pendingRows.putIfAbsent(key, pendingRow);
-            if (earlier != null) {
+            PendingRow earlier = pendingRows.get(key);
+            if (earlier != null && isRecent(earlier.startNanos(), groups, startNanos)) {
                 return earlier;
             }
+            PendingRow pendingRow = new PendingRow(result, keys.size(), startNanos);
+            pendingRows.put(key, pendingRow);
             keys.add(key);
             return pendingRow;
         }
@@ -138,7 +145,7 @@ public final class RowCache {
             for (int index = 0; index < keys.size(); index++) {
                 Key key = keys.get(index);
                 // The removal fails if a write has invalidated the row since the fetch began.
-                if (pendingRows.remove(key, new PendingRow(result, index)) && failure == null) {
+                if (pendingRows.remove(key, new PendingRow(result, index, startNanos)) && failure == null) {
                     long refreshAgeNanos = random.nextLong(MIN_REFRESH_AGE_NANOS, MAX_REFRESH_AGE_NANOS);
                     entries.put(key, new Entry(rows[index], startNanos, refreshAgeNanos));
                 }

@@ -14,7 +14,6 @@ import io.trimfan.core.snapshot.ColdStartRows;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.RegistryRecords;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,9 +35,6 @@ public final class ClusterView {
 
     @GuardedBy("this")
     private final RegistryRecords records = new RegistryRecords();
-
-    @GuardedBy("this")
-    private final Map<String, Signature> signatureByLeaf = new HashMap<>();
 
     @GuardedBy("this")
     private final Multiset<Signature> signatures = HashMultiset.create();
@@ -83,10 +79,8 @@ public final class ClusterView {
         }
     }
 
-    /** Records the signature that a leaf announced, or with null, that the root no longer uses the leaf. */
-    synchronized void updateSignature(String leafId, @Nullable Signature signature) {
-        Signature previous =
-                signature == null ? signatureByLeaf.remove(leafId) : signatureByLeaf.put(leafId, signature);
+    /** Records a change of one connection's announced signature. Null stands for none. */
+    synchronized void replaceSignature(@Nullable Signature previous, @Nullable Signature signature) {
         boolean changed = false;
         if (signature != null && signatures.add(signature, 1) == 0) {
             extendUnion(signature);

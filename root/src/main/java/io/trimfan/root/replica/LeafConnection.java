@@ -119,6 +119,10 @@ public final class LeafConnection implements LinkListener {
         }
     }
 
+    public boolean isEjected() {
+        return health.isEjected();
+    }
+
     Health getHealth() {
         if (!established || closed) {
             return Health.DISCONNECTED;
@@ -212,15 +216,8 @@ public final class LeafConnection implements LinkListener {
                 pingPending = false;
                 health.recordProbe(lastActivityNanos - ping.sentNanos(), lastActivityNanos);
             }
-            case Announcement newAnnouncement -> {
-                context.view().updateSignature(identity.leafId(), newAnnouncement.signature());
-                announcement = newAnnouncement;
-                established = true;
-            }
-            case Withdrawal _ -> {
-                announcement = null;
-                established = true;
-            }
+            case Announcement newAnnouncement -> replaceAnnouncement(newAnnouncement);
+            case Withdrawal _ -> replaceAnnouncement(null);
             case DesiredState state -> {
                 leafState = state;
                 context.view().updateFromLeaf(state);
@@ -238,7 +235,7 @@ public final class LeafConnection implements LinkListener {
             return;
         }
         closed = true;
-        announcement = null;
+        replaceAnnouncement(null);
         if (cause instanceof ProtocolException) {
             context.metrics().recordProtocolError();
         }
@@ -246,6 +243,15 @@ public final class LeafConnection implements LinkListener {
         while (!pendingRequests.isEmpty()) {
             pendingRequests.removeFirst().listener.onFailure(Reason.UNAVAILABLE);
         }
+    }
+
+    private void replaceAnnouncement(@Nullable Announcement replacement) {
+        context.view()
+                .replaceSignature(
+                        announcement == null ? null : announcement.signature(),
+                        replacement == null ? null : replacement.signature());
+        announcement = replacement;
+        established = true;
     }
 
     private void checkWelcome(Message message) {

@@ -98,16 +98,10 @@ public final class ReplicaSet {
             replica.maintainConnection(!gone && usableCount < SUBSET_SIZE, nowNanos);
             if (gone) {
                 iterator.remove();
-                forgetSignature(replica.getEndpoint().leafId());
+
             } else if (isUsable(replica, nowNanos)) {
                 usableCount++;
             }
-        }
-    }
-
-    private void forgetSignature(String leafId) {
-        if (registeredEndpoints.stream().noneMatch(endpoint -> endpoint.leafId().equals(leafId))) {
-            context.view().updateSignature(leafId, null);
         }
     }
 

@@ -1,0 +1,83 @@
+package io.trimfan.root.engine;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.ScoreQuery;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControllerTest {
+    private static final long TIMEOUT_NANOS = ScoreQuery.DEFAULT_TIMEOUT.toNanos();
+    private static final int CAPACITY_PER_SECOND = 1000;
+
+    private long nowNanos;
+    private final AdmissionController controller = new AdmissionController(() -> nowNanos, 8);
+    private final Queue<Permit> queue = new ArrayDeque<>();
+
+    private record Outcome(int timelyCount, int refusedCount) {}
+
+    @Test
+    void overloadIsRefusedWhileThroughputStaysNearCapacity() {
+        assertThat(offerLoad(500, 1000).refusedCount).isZero();
+
+        Outcome overload = offerLoad(10_000, 10_000);
+        assertThat(overload.timelyCount).isGreaterThan(85 * 10 * CAPACITY_PER_SECOND / 100);
+        assertThat(overload.refusedCount).isGreaterThan(80_000);
+
+        assertThat(offerLoad(500, 500).refusedCount).isLessThan(10);
+        assertThat(offerLoad(500, 2000)).isEqualTo(new Outcome(1000, 0));
+        assertThat(controller.getLimit()).isEqualTo(AdmissionController.MAX_LIMIT);
+    }
+
+    @Test
+    void shortBurstIsNotRefused() {
+        assertThat(offerLoad(80_000, 1).refusedCount).isZero();
+        assertThat(offerLoad(800, 2000).refusedCount).isZero();
+    }
+
+    @Test
+    void repeatedReleaseReturnsOneShare() {
+        List<Permit> permits = Stream.generate(controller::tryAdmit)
+                .limit(AdmissionController.MAX_LIMIT)
+                .toList();
+        permits.getFirst().release();
+        permits.getFirst().release();
+        assertThat(controller.tryAdmit()).isNotNull();
+        assertThat(controller.tryAdmit()).isNull();
+    }
+
+    /** Drives a server that completes one request per millisecond, and drops expired ones at no cost. */
+    private Outcome offerLoad(int requestsPerSecond, int durationMillis) {
+        int offeredCount = 0;
+        int timelyCount = 0;
+        int refusedCount = 0;
+        for (long millis = 1; millis <= durationMillis; millis++) {
+            for (; offeredCount < millis * requestsPerSecond / 1000; offeredCount++) {
+                Permit permit = controller.tryAdmit();
+                if (permit == null) {
+                    refusedCount++;
+                } else {
+                    queue.add(permit);
+                }
+            }
+            nowNanos += SECONDS.toNanos(1) / CAPACITY_PER_SECOND;
+            while (!queue.isEmpty()) {
+                Permit permit = queue.remove();
+                long latencyNanos = nowNanos - permit.getAdmissionNanos();
+                permit.release();
+                controller.recordLatency(latencyNanos, TIMEOUT_NANOS);
+                if (latencyNanos < TIMEOUT_NANOS) {
+                    // The last quarter of the timeout is needed for the slower partitions.
+                    timelyCount += latencyNanos < TIMEOUT_NANOS * 3 / 4 ? 1 : 0;
+                    break;
+                }
+            }
+        }
+        return new Outcome(timelyCount, refusedCount);
+    }
+}

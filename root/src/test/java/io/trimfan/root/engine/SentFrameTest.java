@@ -1,0 +1,29 @@
+package io.trimfan.root.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.core.snapshot.UnscoredReason;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.transport.Message.ScoreReply;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SentFrameTest {
+    @Test
+    void absentAndOverflowedCandidatesAreBothListed() {
+        Unscored first = new Unscored(0, UnscoredReason.ENTITY_NOT_FOUND, "ctr");
+        Unscored fourth = new Unscored(3, UnscoredReason.FETCH_FAILED, "ctr");
+        Signature signature = Signature.of(List.of());
+        ScoreReply reply =
+                new ScoreReply(1, "click", "7", signature.getId(), new float[] {1, Float.NEGATIVE_INFINITY, 2});
+
+        PartitionResult result =
+                new SentFrame(0, 0, List.of(first, fourth)).createResult("p0", "p0-0", reply, signature);
+
+        assertThat(result.scores()).isEqualTo(new float[] {Float.NaN, 1, Float.NaN, Float.NaN, 2});
+        assertThat(result.unscored())
+                .containsExactly(first, new Unscored(2, UnscoredReason.NON_FINITE_SCORE, null), fourth);
+    }
+}

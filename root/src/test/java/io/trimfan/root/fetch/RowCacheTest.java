@@ -1,0 +1,108 @@
+package io.trimfan.root.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.FetchedRows;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RowCacheTest {
+    private static final RequiredGroups NO_GROUPS = new RequiredGroups(List.of(), List.of(), 0);
+
+    private record Fetch(List<Long> ids, CompletableFuture<Row[]> result) {}
+
+    private final List<Fetch> fetches = new ArrayList<>();
+    private final RowCache cache = new RowCache(this::fetchRows, 1 << 20, new SimpleMeterRegistry());
+
+    @Test
+    void concurrentMissesShareOneFetch() {
+        RowLookup first = lookUpRows(0, 1, 2, 1);
+        RowLookup second = lookUpRows(0, 2, 3);
+        assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(1L, 2L), List.of(3L));
+
+        completeFetches(7);
+        assertThat(first.collectRows().rows()).extracting(Row::getRevision).containsExactly(7L, 7L, 7L);
+        assertThat(second.collectRows().rows()).extracting(Row::getRevision).containsExactly(7L, 7L);
+    }
+
+    @Test
+    void oldRowIsServedWhileItIsRefreshed() {
+        lookUpRows(0, 1);
+        completeFetches(7);
+        assertThat(lookUpRows(RowCache.MAX_AGE_NANOS - 1, 1).collectRows().getRevision(0))
+                .isEqualTo(7);
+        completeFetches(8);
+        assertThat(lookUpRows(RowCache.MAX_AGE_NANOS, 1).collectRows().getRevision(0))
+                .isEqualTo(8);
+    }
+
+    @Test
+    void expiredRowIsNotServedWhenItsFetchFails() {
+        lookUpRows(0, 1);
+        completeFetches(7);
+        RowLookup lookup = lookUpRows(RowCache.MAX_AGE_NANOS, 1);
+        fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
+
+        FetchedRows fetched = lookup.collectRows();
+        assertThat(fetched.rows()).containsOnlyNulls();
+        assertThat(fetched.failedIndexes().get(0)).isTrue();
+    }
+
+    @Test
+    void absenceIsCachedForOneSecond() {
+        lookUpRows(0, 1);
+        fetches.getLast().result.complete(new Row[1]);
+        assertThat(lookUpRows(RowCache.MAX_ABSENCE_AGE_NANOS - 1, 1).getCompletion())
+                .isDone();
+        assertThat(lookUpRows(RowCache.MAX_ABSENCE_AGE_NANOS, 1).getCompletion())
+                .isNotDone();
+    }
+
+    @Test
+    void fetchThatPredatesWriteIsNotCached() {
+        lookUpRows(0, 1);
+        cache.invalidateRows(Scope.CANDIDATE, new long[] {1});
+        completeFetches(7);
+        assertThat(lookUpRows(0, 1).getCompletion()).isNotDone();
+    }
+
+    @Test
+    void scopesDoNotShareRows() {
+        lookUpRows(0, 1);
+        completeFetches(7);
+        assertThat(cache.lookUpRows(Scope.USER, new long[] {1}, NO_GROUPS, 0).getCompletion())
+                .isNotDone();
+    }
+
+    @Test
+    void capacityBoundsTheCachedRows() {
+        long[] ids = LongStream.range(0, 100_000).toArray();
+        lookUpRows(0, ids);
+        completeFetches(7);
+        assertThat(lookUpRows(0, ids).getMissCount()).isBetween(80_000, 99_000);
+    }
+
+    @CanIgnoreReturnValue
+    private RowLookup lookUpRows(long nowNanos, long... ids) {
+        return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, nowNanos);
+    }
+
+    private CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {
+        fetches.add(new Fetch(Arrays.stream(ids).boxed().toList(), new CompletableFuture<>()));
+        return fetches.getLast().result;
+    }
+
+    private void completeFetches(long revision) {
+        fetches.forEach(fetch -> fetch.result.complete(
+                fetch.ids.stream().map(_ -> Row.of(revision, List.of())).toArray(Row[]::new)));
+    }
+}

@@ -1,0 +1,136 @@
+package io.trimfan.systemtest.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.deployment.ClusterState;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.leaf.ModelVersion;
+import io.trimfan.model.Model;
+import io.trimfan.model.ReferenceScorer;
+import io.trimfan.root.scoring.MissingPartition;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoreResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** A random request, and the check of promises 1 to 3 against values that never passed through a root. */
+final class CheckedRequest {
+    private final SimulatedCluster cluster;
+    private final ScoreQuery query;
+    private final List<String> expectedPartitions;
+    private final Map<Feature, List<FeatureValue>> inlineValues = new LinkedHashMap<>();
+
+    CheckedRequest(SimulatedCluster cluster, Duration timeout) {
+        this.cluster = cluster;
+        RandomGenerator random = cluster.random;
+        ClusterState state = cluster.registry.getState();
+        expectedPartitions = state.topology().partitions();
+
+        // The highest ID is not in the store.
+        long[] candidateIds = random.longs(random.nextInt(1, 12), 0, SimulatedStore.ENTITY_COUNT + 1)
+                .toArray();
+        RandomValues values = new RandomValues(random.nextLong(), 0);
+        InlineFeatures.Builder inline = new InlineFeatures.Builder(candidateIds.length);
+        for (Feature feature : state.catalog().getFeatures()) {
+            if (!feature.scope().isStored()) {
+                inlineValues.put(
+                        feature,
+                        Stream.generate(() -> values.generateValue(feature))
+                                .limit(inline.getRowCount(feature))
+                                .toList());
+            }
+        }
+        inlineValues.forEach(inline::addValues);
+        query = new ScoreQuery(
+                random.nextInt(SimulatedStore.ENTITY_COUNT),
+                candidateIds,
+                inline.build(),
+                timeout,
+                List.of(),
+                List.of());
+    }
+
+    /** Whether every partition scored every candidate that is in the store. */
+    static boolean isComplete(ScoreResult result) {
+        return result.missingPartitions().isEmpty()
+                && result.results().stream()
+                        .flatMap(partition -> partition.unscored().stream())
+                        .allMatch(unscored ->
+                                result.snapshot().candidates().ids()[unscored.index()] == SimulatedStore.ENTITY_COUNT);
+    }
+
+    ScoreQuery getQuery() {
+        return query;
+    }
+
+    void checkResult(ScoreResult result) {
+        Stream<String> coveredPartitions = Stream.concat(
+                result.results().stream().map(PartitionResult::partition),
+                result.missingPartitions().stream().map(MissingPartition::partition));
+        assertThat(coveredPartitions.sorted().toList()).isEqualTo(expectedPartitions);
+        for (PartitionResult partition : result.results()) {
+            assertThat(partition.leafId()).startsWith(partition.partition() + "-");
+            assertThat(partition.model())
+                    .isEqualTo(cluster.registry.getState().topology().findModel(partition.partition()));
+            checkScores(partition, result.snapshot());
+        }
+    }
+
+    private void checkScores(PartitionResult partition, FeatureSnapshot snapshot) {
+        Model model = cluster.registry.getArtifact(new ModelVersion(partition.model(), partition.version()));
+        float[] expectedScores = new float[query.candidateIds().length];
+        List<Integer> expectedUnscored = new ArrayList<>();
+        for (int index = 0; index < expectedScores.length; index++) {
+            Map<String, FeatureValue> values = collectValues(snapshot, index);
+            if (model.getSignature().getFeatures().stream().allMatch(feature -> values.containsKey(feature.name()))) {
+                expectedScores[index] = ReferenceScorer.scoreRow(model, values);
+            } else {
+                expectedScores[index] = Float.NaN;
+                expectedUnscored.add(index);
+            }
+        }
+        assertThat(partition.signature()).isEqualTo(model.getSignature());
+        assertThat(partition.scores()).isEqualTo(expectedScores);
+        assertThat(partition.unscored().stream().map(Unscored::index).toList()).isEqualTo(expectedUnscored);
+    }
+
+    private Map<String, FeatureValue> collectValues(FeatureSnapshot snapshot, int index) {
+        Map<String, FeatureValue> values = new HashMap<>();
+        values.putAll(
+                getStoredValues(Scope.USER, query.userId(), snapshot.user().getRevision(0)));
+        values.putAll(getStoredValues(
+                Scope.CANDIDATE,
+                query.candidateIds()[index],
+                snapshot.candidates().getRevision(index)));
+        inlineValues.forEach((feature, column) ->
+                values.put(feature.name(), column.get(feature.scope().isPerCandidate() ? index : 0)));
+        return values;
+    }
+
+    private Map<String, FeatureValue> getStoredValues(Scope scope, long id, long revision) {
+        if (revision == 0) {
+            return Map.of();
+        }
+        SimulatedStore.Write write = cluster.store.getWrite(revision);
+        if (write.scope() != scope
+                || write.id() != id
+                || cluster.store.getStalenessNanos(revision) > SECONDS.toNanos(30)) {
+            throw new AssertionError("revision %d is stale, or not one of %s %d".formatted(revision, scope, id));
+        }
+        return write.values();
+    }
+}

@@ -1,0 +1,214 @@
+package io.trimfan.systemtest.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.core.snapshot.UnscoredReason;
+import io.trimfan.leaf.ModelVersion;
+import io.trimfan.root.scoring.MissingPartition;
+import io.trimfan.root.scoring.MissingPartition.Reason;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.root.scoring.ScoreResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** One fault at a time, with its exact expected outcome. Every response is also checked against the reference. */
+@ExtendWith(QuietLogs.class)
+class FaultScenarioTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 2);
+
+    @Test
+    void lostPartitionIsListedAndReturnsWithinOneSecond() {
+        cluster.getLeafProcess("p1-0").crash();
+        cluster.getLeafProcess("p1-1").crash();
+        assertThat(cluster.runTraffic(3000))
+                .extracting(ScoreResult::missingPartitions)
+                .containsOnly(List.of(new MissingPartition("p1", Reason.UNAVAILABLE)));
+
+        cluster.startLeaf("p1-1");
+        cluster.events.advanceMillis(1000);
+        assertThat(cluster.runTraffic(200)).allMatch(CheckedRequest::isComplete);
+    }
+
+    @Test
+    void pausedPartitionsAreListedAndNotMistakenForOverload() {
+        cluster.leaves.values().forEach(leaf -> leaf.process().pauseMillis(8000));
+        assertThat(cluster.runTraffic(7000))
+                .flatExtracting(ScoreResult::missingPartitions)
+                .extracting(MissingPartition::reason)
+                .containsOnly(Reason.DEADLINE_EXCEEDED);
+    }
+
+    @Test
+    void slowReplicaIsEjectedAndReturns() {
+        cluster.getLeafProcess("p2-0").sendDelayMillis = 150;
+        List<ScoreResult> duringFault = cluster.runTraffic(5000);
+        assertThat(duringFault).allMatch(CheckedRequest::isComplete);
+        assertThat(countByLeaf(duringFault)).doesNotContainKey("p2-0");
+        assertThat(cluster.sumRootCounters("trimfan.root.hedges", "model", "share"))
+                .isBetween(1.0, 10.0);
+
+        cluster.getLeafProcess("p2-0").sendDelayMillis = 0;
+        assertThat(countByLeaf(cluster.runTraffic(1000))).containsKey("p2-0");
+    }
+
+    @Test
+    void staleSignatureIsRejectedAndResent() {
+        cluster.getLeafProcess("p2-1").crash();
+        String stableVersion =
+                cluster.registry.getState().deployments().get("share").stableVersion();
+        cluster.startCanary("share", 100, true);
+        cluster.runTraffic(1000);
+
+        cluster.getLeafProcess("p2-0").isolateMillis(2000);
+        cluster.registry.rollBack("share", null);
+        cluster.sendRequest(cluster.roots.getFirst(), Duration.ofSeconds(5));
+        cluster.events.advanceMillis(5000);
+
+        assertThat(cluster.sumRootCounters("trimfan.root.rejections", "reason", "SIGNATURE_MISMATCH"))
+                .isOne();
+        assertThat(cluster.sumRootCounters("trimfan.root.resends")).isOne();
+        assertThat(cluster.results.getLast()).matches(CheckedRequest::isComplete);
+        assertThat(cluster.results.getLast().results().getLast().version()).isEqualTo(stableVersion);
+    }
+
+    @Test
+    void rootWithoutRegistryServesCanaryOnNewFeatures() {
+        cluster.runTraffic(500);
+        cluster.roots.forEach(root -> root.process().registryReachable = false);
+        String version = cluster.startCanary("click", 100, true);
+
+        List<ScoreResult> results = cluster.runTraffic(1000);
+        assertThat(results).allMatch(CheckedRequest::isComplete);
+        assertThat(results.getLast().results().getFirst().version()).isEqualTo(version);
+    }
+
+    @Test
+    void rootWithoutRegistryListsNewPartition() {
+        cluster.roots.forEach(root -> root.process().registryReachable = false);
+        cluster.registry.deployModel("follow", List.of("p3"));
+        cluster.events.advanceMillis(500);
+        assertThat(cluster.runTraffic(100))
+                .extracting(ScoreResult::missingPartitions)
+                .containsOnly(List.of(new MissingPartition("p3", Reason.UNAVAILABLE)));
+    }
+
+    @Test
+    void corruptArtifactTakesNoTrafficUntilItLoads() {
+        String version = cluster.startCanary("share", 100, false);
+        cluster.registry.corruptArtifacts.add(new ModelVersion("share", version));
+        cluster.getLeafProcess("p2-0").crash();
+        cluster.startLeaf("p2-0");
+
+        List<ScoreResult> results = cluster.runTraffic(2000);
+        assertThat(results)
+                .allMatch(CheckedRequest::isComplete)
+                .flatExtracting(ScoreResult::results)
+                .noneMatch(result -> result.version().equals(version));
+        assertThat(countByLeaf(results)).containsKey("p2-0");
+        assertThat(cluster.leaves.get("p2-1").models().getState().error()).contains(version, "the artifact is corrupt");
+
+        cluster.registry.corruptArtifacts.clear();
+        cluster.events.advanceMillis(9000);
+        assertThat(cluster.runTraffic(100).getLast().results().getLast().version())
+                .isEqualTo(version);
+        assertThat(cluster.leaves.get("p2-1").models().getState().error()).isNull();
+    }
+
+    @Test
+    void restartedCanaryLeafRollsBackWithoutRegistry() {
+        String canaryVersion = cluster.startCanary("share", 100, false);
+        cluster.getLeafProcess("p2-0").crash();
+        cluster.getLeafProcess("p2-1").crash();
+        cluster.startLeaf("p2-0");
+        while (cluster.leaves.get("p2-0").models().getState().activeModel() == null) {
+            cluster.events.advanceMillis(1);
+        }
+        cluster.getLeafProcess("p2-0").registryReachable = false;
+        cluster.registry.rollBack("share", null);
+        cluster.events.advanceMillis(1000);
+
+        assertThat(cluster.runTraffic(100))
+                .allMatch(CheckedRequest::isComplete)
+                .flatExtracting(ScoreResult::results)
+                .noneMatch(result -> result.version().equals(canaryVersion));
+    }
+
+    @Test
+    void reusedAddressDoesNotAnswerForAnotherPartition() {
+        cluster.getLeafProcess("p0-0").crash();
+        cluster.getLeafProcess("p0-1").crash();
+        cluster.startLeaf("p1-2", "p0-0");
+        assertThat(cluster.runTraffic(2000))
+                .extracting(ScoreResult::missingPartitions)
+                .containsOnly(List.of(new MissingPartition("p0", Reason.UNAVAILABLE)));
+    }
+
+    @Test
+    void storeOutageScoresCachedRowsUntilTheyExpire() {
+        cluster.runTraffic(10_000);
+        cluster.store.available = false;
+        assertThat(cluster.runTraffic(1000)).allMatch(CheckedRequest::isComplete);
+
+        cluster.events.advanceMillis(30_000);
+        assertThat(cluster.runTraffic(200))
+                .flatExtracting(ScoreResult::results)
+                .isNotEmpty()
+                .allSatisfy(result -> assertThat(result.unscored())
+                        .hasSize(result.scores().length)
+                        .extracting(Unscored::reason)
+                        .containsOnly(UnscoredReason.FETCH_FAILED));
+    }
+
+    @Test
+    void hotRowsAreRefreshedBeforeTheyAreStale() {
+        cluster.runTraffic(2000);
+        cluster.store.backfillGroup(
+                cluster.registry.getState().catalog().getGroups(Scope.CANDIDATE).getFirst());
+        assertThat(cluster.runTraffic(35_000)).allMatch(CheckedRequest::isComplete);
+    }
+
+    @Test
+    void untrimmedPayloadsGiveReferenceScores() {
+        cluster.trimming = false;
+        cluster.restartRoot(0);
+        cluster.restartRoot(1);
+        cluster.startCanary("click", 50, true);
+        assertThat(cluster.runTraffic(1000)).isNotEmpty().allMatch(CheckedRequest::isComplete);
+    }
+
+    @Test
+    void everyLeafStaysWithinItsByteBoundDespiteStragglers() {
+        cluster.runTraffic(60_000);
+        assertThat(cluster.sumRootCounters("trimfan.root.hedges")).isPositive();
+        assertThat(cluster.leaves.values())
+                .extracting(SimulatedCluster.Leaf::meters)
+                .allSatisfy(meters -> assertThat(
+                                meters.counter("trimfan.leaf.received.bytes").count())
+                        .isLessThanOrEqualTo(1.1
+                                * meters.counter("trimfan.leaf.required.bytes").count()));
+    }
+
+    @Test
+    void subsetExtendsWhenItsReplicasFail() {
+        SimulatedCluster largeCluster = new SimulatedCluster(1, 12);
+        IntStream.range(0, 11)
+                .forEach(index ->
+                        largeCluster.getLeafProcess("p0-" + (index + 10) % 12).crash());
+        largeCluster.events.advanceMillis(1000);
+        assertThat(largeCluster.runTraffic(200)).allMatch(CheckedRequest::isComplete);
+        assertThat(largeCluster.getLeafProcess("p1-9").links).isEmpty();
+    }
+
+    private static Map<String, Long> countByLeaf(List<ScoreResult> results) {
+        return results.stream()
+                .flatMap(result -> result.results().stream())
+                .collect(Collectors.groupingBy(PartitionResult::leafId, Collectors.counting()));
+    }
+}

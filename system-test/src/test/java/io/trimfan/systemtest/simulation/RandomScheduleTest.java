@@ -1,0 +1,182 @@
+package io.trimfan.systemtest.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.root.scoring.ScoreResult;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Checks the five promises over thousands of random schedules of rollouts and faults. A failure names its seed, and
+ * {@code -Dsimulation.seed=N} replays exactly that schedule.
+ */
+@ExtendWith(QuietLogs.class)
+class RandomScheduleTest {
+    private static final int SCHEDULE_COUNT = Integer.getInteger("simulation.count", 3000);
+    private static final int STEP_COUNT = 5;
+
+    private enum FaultLevel {
+        NONE,
+        /** Only each partition's first replica fails, so every response must still be complete. */
+        ONE_REPLICA,
+        ANY_NODE
+    }
+
+    @Test
+    void promisesHoldInEverySchedule() {
+        Long replaySeed = Long.getLong("simulation.seed");
+        LongStream seeds = replaySeed == null ? LongStream.range(0, SCHEDULE_COUNT) : LongStream.of(replaySeed);
+        seeds.parallel().forEach(seed -> {
+            try {
+                runSchedule(seed);
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("replay with -Dsimulation.seed=%d: %s".formatted(seed, e), e);
+            }
+        });
+    }
+
+    @Test
+    void seedDeterminesSchedule() {
+        for (long seed = 0; seed < 9; seed++) {
+            assertThat(describeResults(runSchedule(seed))).isNotEmpty().isEqualTo(describeResults(runSchedule(seed)));
+        }
+    }
+
+    @CanIgnoreReturnValue
+    private static List<ScoreResult> runSchedule(long seed) {
+        FaultLevel level = FaultLevel.values()[Math.floorMod(seed, 3)];
+        SimulatedCluster cluster = new SimulatedCluster(seed, seed % 10 == 0 ? 5 : 2);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            cluster.events.scheduleAfterMillis(cluster.random.nextInt(200), () -> changeDeployment(cluster));
+            FeatureGroup group =
+                    cluster.registry.getState().catalog().findGroup(Scope.CANDIDATE, Feature.DEFAULT_GROUP);
+            cluster.store.writeGroup(GroupLayout.of(group), cluster.random.nextInt(SimulatedStore.ENTITY_COUNT));
+            if (level != FaultLevel.NONE) {
+                cluster.events.scheduleAfterMillis(
+                        cluster.random.nextInt(200),
+                        () -> injectLeafFault(
+                                cluster, level == FaultLevel.ONE_REPLICA ? 0 : cluster.random.nextInt(2)));
+            }
+            if (level == FaultLevel.ANY_NODE) {
+                cluster.events.scheduleAfterMillis(cluster.random.nextInt(200), () -> injectOtherFault(cluster));
+                cluster.sendRequest(cluster.roots.getFirst(), Duration.ofSeconds(4));
+            }
+            cluster.runTraffic(300);
+        }
+        if (level != FaultLevel.ANY_NODE) {
+            assertThat(cluster.results).allMatch(CheckedRequest::isComplete);
+        }
+        if (level == FaultLevel.NONE) {
+            assertThat(cluster.sumRootCounters("trimfan.root.rejections")).isZero();
+        }
+        repairFaults(cluster);
+        checkRollback(cluster);
+        return cluster.results;
+    }
+
+    private static void changeDeployment(SimulatedCluster cluster) {
+        RandomGenerator random = cluster.random;
+        String model = SimulatedCluster.MODELS.get(random.nextInt(SimulatedCluster.MODELS.size()));
+        Deployment deployment = cluster.registry.getState().deployments().get(model);
+        if (deployment.canary() != null && random.nextBoolean()) {
+            cluster.registry.promoteCanary(model);
+        } else if (deployment.canary() != null) {
+            cluster.registry.rollBack(model, null);
+        } else if (!deployment.previousVersions().isEmpty() && random.nextBoolean()) {
+            cluster.registry.rollBack(model, deployment.previousVersions().getFirst());
+        } else {
+            cluster.startCanary(model, random.nextInt(1, 101), random.nextInt(3) == 0);
+        }
+    }
+
+    private static void injectLeafFault(SimulatedCluster cluster, int replicaIndex) {
+        RandomGenerator random = cluster.random;
+        SimulatedProcess leaf = cluster.getLeafProcess("p%d-%d".formatted(random.nextInt(3), replicaIndex));
+        if (leaf.crashed) {
+            return;
+        }
+        switch (random.nextInt(6)) {
+            case 0 -> leaf.pauseMillis(random.nextInt(2000));
+            case 1 -> leaf.isolateMillis(random.nextInt(2000));
+            case 2 -> leaf.sendDelayMillis = random.nextBoolean() ? 150 : 1500;
+            case 3 -> leaf.corruptNextFrame = true;
+            case 4 -> leaf.registryReachable = false;
+            default -> {
+                leaf.crash();
+                cluster.events.scheduleAfterMillis(random.nextInt(1000), () -> cluster.startLeaf(leaf.name));
+            }
+        }
+    }
+
+    private static void injectOtherFault(SimulatedCluster cluster) {
+        int rootIndex = cluster.random.nextInt(cluster.roots.size());
+        SimulatedProcess root = cluster.roots.get(rootIndex).process();
+        switch (cluster.random.nextInt(6)) {
+            case 0 -> cluster.restartRoot(rootIndex);
+            case 1 -> root.registryReachable = false;
+            case 2 -> root.corruptNextFrame = true;
+            case 3 -> root.isolateMillis(cluster.random.nextInt(2000));
+            case 4 -> cluster.store.available = false;
+            default -> injectLeafFault(cluster, 1);
+        }
+    }
+
+    private static void repairFaults(SimulatedCluster cluster) {
+        cluster.forEachProcess(process -> {
+            process.sendDelayMillis = 0;
+            process.registryReachable = true;
+            process.corruptNextFrame = false;
+        });
+        cluster.store.restart();
+        cluster.registry.notifyWatchers();
+        cluster.events.advanceMillis(5000);
+    }
+
+    /** Checks promises 4 and 5, with a rollback that only one root hears of from the registry. */
+    private static void checkRollback(SimulatedCluster cluster) {
+        if (cluster.registry.getState().deployments().get("click").canary() == null) {
+            cluster.startCanary("click", 100, false);
+            cluster.events.advanceMillis(1000);
+        }
+        cluster.roots.getLast().process().registryReachable = false;
+        cluster.leaves.values().forEach(leaf -> leaf.process().registryReachable = false);
+        cluster.registry.rollBack("click", null);
+        assertThat(cluster.runTraffic(SimulatedRegistry.MAX_WATCH_DELAY_MILLIS)).allMatch(CheckedRequest::isComplete);
+
+        // A window this short cannot average out a saved-up hedge, so it has no stragglers to hedge.
+        cluster.forEachProcess(process -> process.hasStragglers = false);
+        double sentBytes = -cluster.sumRootCounters("trimfan.root.sent.bytes");
+        double requiredBytes = -cluster.sumRootCounters("trimfan.root.required.bytes");
+        List<ScoreResult> results = cluster.runTraffic(200);
+        sentBytes += cluster.sumRootCounters("trimfan.root.sent.bytes");
+        requiredBytes += cluster.sumRootCounters("trimfan.root.required.bytes");
+
+        Map<String, Deployment> deployments = cluster.registry.getState().deployments();
+        assertThat(results)
+                .isNotEmpty()
+                .allMatch(CheckedRequest::isComplete)
+                .flatExtracting(ScoreResult::results)
+                .allMatch(result ->
+                        result.version().equals(deployments.get(result.model()).selectVersion(result.leafId())));
+        assertThat(sentBytes).isLessThanOrEqualTo(1.1 * requiredBytes);
+    }
+
+    private static List<String> describeResults(List<ScoreResult> results) {
+        return results.stream()
+                .flatMap(result -> result.results().stream())
+                .map(result -> result.leafId() + result.version() + Arrays.toString(result.scores()))
+                .toList();
+    }
+}

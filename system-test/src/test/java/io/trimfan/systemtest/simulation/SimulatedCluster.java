@@ -1,0 +1,201 @@
+package io.trimfan.systemtest.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.leaf.LeafMetrics;
+import io.trimfan.leaf.LeafSession;
+import io.trimfan.leaf.LoadedModel;
+import io.trimfan.leaf.ModelManager;
+import io.trimfan.leaf.ModelVersion;
+import io.trimfan.node.Credentials;
+import io.trimfan.root.engine.EngineSettings;
+import io.trimfan.root.engine.LaneRuntime;
+import io.trimfan.root.engine.ScoringEngine;
+import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.transport.LeafIdentity;
+import io.trimfan.transport.Message.DesiredState;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The production root and leaf state machines, on a simulated clock, network, registry and store. */
+final class SimulatedCluster {
+    static final List<String> MODELS = List.of("click", "share");
+    static final int MAX_LOAD_MILLIS = 150;
+
+    record Root(SimulatedProcess process, ScoringEngine engine) {}
+
+    record Leaf(SimulatedProcess process, ModelManager models, LeafMetrics metrics, MeterRegistry meters) {}
+
+    final EventQueue events = new EventQueue();
+    final RandomGenerator random;
+    final SimulatedRegistry registry;
+    final SimulatedStore store;
+    final List<Root> roots = new ArrayList<>();
+    /** By address, which is the ID of the leaf that first listened on it. */
+    final Map<String, Leaf> leaves = new TreeMap<>();
+
+    final List<ScoreResult> results = new ArrayList<>();
+    /** Applies to roots started from now on. */
+    boolean trimming = true;
+
+    private final MeterRegistry rootMeters = new SimpleMeterRegistry();
+
+    SimulatedCluster(long seed, int replicaCount) {
+        random = new SplittableRandom(seed);
+        registry = new SimulatedRegistry(events, random);
+        store = new SimulatedStore(events, random);
+        registry.getState().catalog().getGroups().stream()
+                .filter(group -> group.scope().isStored())
+                .forEach(store::backfillGroup);
+        registry.deployModel("click", List.of("p0", "p1"));
+        registry.deployModel("share", List.of("p2"));
+        for (String partition : registry.getState().topology().partitions()) {
+            for (int index = 0; index < replicaCount; index++) {
+                startLeaf(partition + "-" + index);
+            }
+        }
+        roots.add(createRoot("r0"));
+        roots.add(createRoot("r1"));
+        events.advanceMillis(500);
+    }
+
+    void startLeaf(String leafId) {
+        startLeaf(leafId, leafId);
+    }
+
+    void startLeaf(String leafId, String address) {
+        String partition = leafId.substring(0, leafId.indexOf('-'));
+        SimulatedProcess process = new SimulatedProcess(leafId, events, random);
+        ModelManager models = new ModelManager(
+                new LeafIdentity(SimulatedRegistry.CLUSTER_ID, partition, leafId),
+                process,
+                name -> loadModel(process, name));
+        MeterRegistry meters = new SimpleMeterRegistry();
+        leaves.put(address, new Leaf(process, models, new LeafMetrics(meters), meters));
+        registry.watchState(
+                process,
+                state -> models.updateDesiredState(DesiredState.of(state.topology(), state.deployments(), partition)));
+        registry.registerLeaf(new LeafEndpoint(leafId, partition, address));
+    }
+
+    void restartRoot(int index) {
+        roots.get(index).process.crash();
+        roots.set(index, createRoot("r" + index));
+    }
+
+    void forEachProcess(Consumer<SimulatedProcess> action) {
+        roots.forEach(root -> action.accept(root.process));
+        leaves.values().forEach(leaf -> action.accept(leaf.process));
+    }
+
+    SimulatedProcess getLeafProcess(String address) {
+        return leaves.get(address).process;
+    }
+
+    /** Starts a canary of a new version, which with {@code newGroup} reads features that were only just backfilled. */
+    @CanIgnoreReturnValue
+    String startCanary(String model, int percent, boolean newGroup) {
+        List<Feature> required = List.of();
+        if (newGroup) {
+            FeatureGroup group = registry.addGroup();
+            store.backfillGroup(group);
+            required = group.features();
+        }
+        String version = registry.publishVersion(model, required);
+        registry.startCanary(model, version, percent);
+        return version;
+    }
+
+    /** Sends requests for {@code millis}, waits for the last, and returns their results, each one checked. */
+    @CanIgnoreReturnValue
+    List<ScoreResult> runTraffic(long millis) {
+        int firstIndex = results.size();
+        for (long offset = 0; offset < millis; offset += random.nextInt(30)) {
+            events.scheduleAfterMillis(
+                    offset, () -> sendRequest(roots.get(random.nextInt(roots.size())), ScoreQuery.DEFAULT_TIMEOUT));
+        }
+        events.advanceMillis(millis + ScoreQuery.DEFAULT_TIMEOUT.toMillis());
+        return List.copyOf(results.subList(firstIndex, results.size()));
+    }
+
+    /** Sends one request. At its deadline, its result is checked and added to {@link #results}. */
+    void sendRequest(Root root, Duration timeout) {
+        if (!root.engine.isReady()) {
+            return;
+        }
+        CheckedRequest request = new CheckedRequest(this, timeout);
+        Permit permit = root.engine.tryAdmit();
+        assertThat(permit).as("permit, although the root is not overloaded").isNotNull();
+        CompletableFuture<ScoreResult> result = root.engine.score(request.getQuery(), permit);
+        events.scheduleAfterMillis(timeout.toMillis(), () -> {
+            if (result.isDone() || !root.process.crashed) {
+                assertThat(result).as("response at the deadline").isCompleted();
+                request.checkResult(result.join());
+                results.add(result.join());
+            }
+        });
+    }
+
+    double sumRootCounters(String name, String... tags) {
+        return rootMeters.get(name).tags(tags).counters().stream()
+                .mapToDouble(Counter::count)
+                .sum();
+    }
+
+    private Root createRoot(String rootId) {
+        SimulatedProcess process = new SimulatedProcess(rootId, events, random);
+        LaneRuntime runtime = new LaneRuntime(process, (address, listener) -> {
+            Leaf leaf = leaves.get(address);
+            if (leaf.process.crashed) {
+                process.execute(() -> listener.onClose(new ConnectException("Connection refused")));
+            } else {
+                SimulatedLink.connect(
+                        events,
+                        random,
+                        process,
+                        listener,
+                        leaf.process,
+                        new LeafSession(leaf.models, Credentials.NONE, leaf.metrics));
+            }
+        });
+
+        EngineSettings settings = new EngineSettings(rootId, Credentials.NONE, 1 << 20, trimming, random.nextLong());
+        ScoringEngine engine = new ScoringEngine(
+                settings, List.of(runtime, runtime), store, () -> process.registryReachable, rootMeters);
+        registry.watchState(process, engine::updateClusterState);
+        return new Root(process, engine);
+    }
+
+    private CompletableFuture<LoadedModel> loadModel(SimulatedProcess process, ModelVersion name) {
+        CompletableFuture<LoadedModel> result = new CompletableFuture<>();
+        events.scheduleAfterMillis(random.nextInt(MAX_LOAD_MILLIS), () -> {
+            if (!process.registryReachable) {
+                result.completeExceptionally(new TrimfanException(Code.UNAVAILABLE, "the registry is unreachable"));
+            } else if (registry.corruptArtifacts.contains(name)) {
+                result.completeExceptionally(new TrimfanException(Code.DATA_LOSS, "the artifact is corrupt"));
+            } else {
+                result.complete(new LoadedModel(name, registry.getArtifact(name)));
+            }
+        });
+        return result;
+    }
+}

@@ -1,0 +1,123 @@
+package io.trimfan.systemtest.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.trimfan.transport.Frame;
+import io.trimfan.transport.Link;
+import io.trimfan.transport.LinkListener;
+import io.trimfan.transport.Message;
+import io.trimfan.transport.Message.Refusal;
+import io.trimfan.transport.MessageCodec;
+import io.trimfan.transport.ProtocolException;
+import io.trimfan.transport.Scheduler;
+import java.util.random.RandomGenerator;
+
+/** One end of a connection that carries really encoded frames, in order, each with its own random delay. */
+final class SimulatedLink implements Link {
+    private final EventQueue events;
+    private final RandomGenerator random;
+    private final SimulatedProcess process;
+    private final LinkListener listener;
+    private SimulatedLink peer;
+    private long lastDeliveryNanos;
+    private boolean closed;
+
+    private SimulatedLink(EventQueue events, RandomGenerator random, SimulatedProcess process, LinkListener listener) {
+        this.events = events;
+        this.random = random;
+        this.process = process;
+        this.listener = listener;
+        process.links.add(this);
+        process.execute(() -> listener.onOpen(this));
+    }
+
+    static void connect(
+            EventQueue events,
+            RandomGenerator random,
+            SimulatedProcess root,
+            LinkListener rootListener,
+            SimulatedProcess leaf,
+            LinkListener leafListener) {
+        SimulatedLink rootEnd = new SimulatedLink(events, random, root, rootListener);
+        rootEnd.peer = new SimulatedLink(events, random, leaf, leafListener);
+        rootEnd.peer.peer = rootEnd;
+    }
+
+    @Override
+    public int send(Message message) {
+        Frame frame = MessageCodec.encode(message);
+        ByteBuf bytes = Unpooled.buffer()
+                .writeBytes(frame.header())
+                .writeBytes(frame.body().buffer());
+        frame.header().release();
+        frame.body().release();
+        boolean corrupt = process.corruptNextFrame;
+        if (corrupt) {
+            process.corruptNextFrame = false;
+            int index = random.nextInt(bytes.readableBytes());
+            bytes.setByte(index, bytes.getByte(index) ^ (1 << random.nextInt(Byte.SIZE)));
+        }
+        if (!closed) {
+            deliver(() -> peer.receiveFrame(bytes, corrupt));
+        }
+        return bytes.readableBytes();
+    }
+
+    @Override
+    public boolean isWritable() {
+        return true;
+    }
+
+    @Override
+    public Scheduler getScheduler() {
+        return process;
+    }
+
+    @Override
+    public void close() {
+        close(null);
+    }
+
+    private void close(Throwable cause) {
+        if (!closed) {
+            closed = true;
+            process.links.remove(this);
+            process.execute(() -> listener.onClose(cause));
+            deliver(peer::close);
+        }
+    }
+
+    // Only corruption and a refused handshake may fail a link. Any other exception fails the test.
+    private void receiveFrame(ByteBuf bytes, boolean corrupt) {
+        if (closed) {
+            return;
+        }
+        Message message = null;
+        try {
+            // On a real connection, a corrupt header length is satisfied by the bytes of later frames.
+            Frame frame = Frame.read(corrupt ? bytes.writeZero(64) : bytes, Frame.MAX_BODY_LENGTH);
+            message = MessageCodec.decode(frame);
+            assertThat(corrupt).as("a corrupt frame was accepted").isFalse();
+            listener.onMessage(message, frame.getLength());
+        } catch (ProtocolException e) {
+            if (!corrupt && !(message instanceof Refusal)) {
+                throw e;
+            }
+            close(e);
+        }
+    }
+
+    private void deliver(Runnable action) {
+        long latencyNanos = process.hasStragglers && random.nextInt(200) == 0
+                ? random.nextLong(15_000_000)
+                : random.nextLong(50_000, 1_000_000);
+        long sendNanos =
+                Math.max(events.getNanoTime(), Math.max(process.getReconnectNanos(), peer.process.getReconnectNanos()));
+        lastDeliveryNanos =
+                Math.max(lastDeliveryNanos, sendNanos + latencyNanos + MILLISECONDS.toNanos(process.sendDelayMillis));
+        peer.process.runAt(lastDeliveryNanos, action);
+    }
+}

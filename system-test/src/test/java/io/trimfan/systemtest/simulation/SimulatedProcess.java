@@ -1,0 +1,89 @@
+package io.trimfan.systemtest.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.trimfan.transport.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+
+/** One life of a node, with its own clock origin. It can be paused, crashed, slowed and cut off. */
+final class SimulatedProcess implements Scheduler {
+    final String name;
+    final List<SimulatedLink> links = new ArrayList<>();
+    long sendDelayMillis;
+    boolean registryReachable = true;
+    boolean crashed;
+    /** Whether an occasional frame is delayed past the hedge delay. */
+    boolean hasStragglers = true;
+    /** Flips a bit in the next frame that the process sends. */
+    boolean corruptNextFrame;
+
+    private final EventQueue events;
+    private final long clockOffsetNanos;
+    private final Queue<Runnable> runQueue = new ArrayDeque<>();
+    private long resumeNanos;
+    private long reconnectNanos;
+
+    SimulatedProcess(String name, EventQueue events, RandomGenerator random) {
+        this.name = name;
+        this.events = events;
+        clockOffsetNanos = random.nextLong();
+    }
+
+    void pauseMillis(long millis) {
+        resumeNanos = events.getNanoTime() + MILLISECONDS.toNanos(millis);
+        events.scheduleAt(resumeNanos, this::runTasks);
+    }
+
+    /** Holds back traffic in both directions, as TCP does across a network partition. */
+    void isolateMillis(long millis) {
+        reconnectNanos = events.getNanoTime() + MILLISECONDS.toNanos(millis);
+    }
+
+    long getReconnectNanos() {
+        return reconnectNanos;
+    }
+
+    void crash() {
+        crashed = true;
+        List.copyOf(links).forEach(SimulatedLink::close);
+    }
+
+    void runAt(long nanos, Runnable task) {
+        events.scheduleAt(nanos, () -> {
+            runQueue.add(task);
+            runTasks();
+        });
+    }
+
+    @Override
+    public long getNanoTime() {
+        return events.getNanoTime() + clockOffsetNanos;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        runAt(events.getNanoTime(), task);
+    }
+
+    @Override
+    public ScheduledTask schedule(long delayNanos, Runnable task) {
+        AtomicBoolean cancelled = new AtomicBoolean();
+        runAt(events.getNanoTime() + delayNanos, () -> {
+            if (!cancelled.get()) {
+                task.run();
+            }
+        });
+        return () -> cancelled.set(true);
+    }
+
+    private void runTasks() {
+        while (!crashed && !runQueue.isEmpty() && events.getNanoTime() >= resumeNanos) {
+            runQueue.remove().run();
+        }
+    }
+}

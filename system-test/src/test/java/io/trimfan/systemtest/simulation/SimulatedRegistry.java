@@ -1,0 +1,177 @@
+package io.trimfan.systemtest.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.trimfan.core.Json;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.deployment.Canary;
+import io.trimfan.core.deployment.ChangeRequest;
+import io.trimfan.core.deployment.ClusterState;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.leaf.ModelVersion;
+import io.trimfan.model.Model;
+import io.trimfan.model.importer.ModelImporter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/** The catalog, artifacts and deployments. Each node learns of a change after its own random delay, or not at all. */
+final class SimulatedRegistry {
+    static final String CLUSTER_ID = "cluster";
+    static final int MAX_WATCH_DELAY_MILLIS = 200;
+
+    /** Read by every model, so that a payload exceeds the 1 KB from which the byte bound applies. */
+    private static final Feature EMBEDDING =
+            Feature.of("embedding", Scope.USER, ValueType.INT64).withDimension(128);
+
+    private static final Catalog INITIAL_CATALOG = Catalog.of(List.of(
+            EMBEDDING,
+            Feature.of("age", Scope.USER, ValueType.INT32).asNullable(),
+            Feature.of("hour", Scope.CONTEXT, ValueType.INT8),
+            Feature.of("like_count", Scope.CANDIDATE, ValueType.INT32),
+            Feature.of("view_count", Scope.CANDIDATE, ValueType.INT32),
+            Feature.of("ctr", Scope.CANDIDATE, ValueType.FLOAT16).asNullable(),
+            Feature.of("tag_ids", Scope.CANDIDATE, ValueType.INT64).asList(),
+            Feature.of("affinity", Scope.PAIR, ValueType.FLOAT16)));
+
+    private record Watcher(SimulatedProcess process, Consumer<ClusterState> listener) {}
+
+    final Set<ModelVersion> corruptArtifacts = new HashSet<>();
+
+    private final EventQueue events;
+    private final RandomGenerator random;
+    private final Map<ModelVersion, Model> artifacts = new HashMap<>();
+    private final Map<String, Deployment> deployments = new HashMap<>();
+    private final Map<String, LeafEndpoint> leaves = new TreeMap<>();
+    private final List<Watcher> watchers = new ArrayList<>();
+    private Catalog catalog = INITIAL_CATALOG;
+    private Topology topology = Topology.EMPTY;
+
+    SimulatedRegistry(EventQueue events, RandomGenerator random) {
+        this.events = events;
+        this.random = random;
+    }
+
+    ClusterState getState() {
+        return new ClusterState(CLUSTER_ID, catalog, topology, deployments, List.copyOf(leaves.values()));
+    }
+
+    Model getArtifact(ModelVersion name) {
+        return artifacts.get(name);
+    }
+
+    FeatureGroup addGroup() {
+        String name = "added" + catalog.getGroups().size();
+        catalog = catalog.merge(Catalog.of(
+                List.of(Feature.of(name, Scope.CANDIDATE, ValueType.INT32).withGroup(name))));
+        notifyWatchers();
+        return catalog.findGroup(Scope.CANDIDATE, name);
+    }
+
+    /** Publishes a linear model that reads {@code required} and a random half of the other features. */
+    String publishVersion(String model, List<Feature> required) {
+        List<Map<String, Object>> terms = new ArrayList<>();
+        for (Feature feature : catalog.getFeatures()) {
+            if (feature.equals(EMBEDDING) || required.contains(feature) || random.nextBoolean()) {
+                terms.add(createTerm(feature));
+            }
+        }
+        String version = "v" + artifacts.size();
+        artifacts.put(
+                new ModelVersion(model, version),
+                ModelImporter.importModel(
+                        Json.toBytes(Map.of("format", "linear", "bias", 0, "terms", terms)), catalog));
+        return version;
+    }
+
+    // Weights are scaled to the type's range, so that no term is lost in the rounding of another.
+    private Map<String, Object> createTerm(Feature feature) {
+        double scale = feature.list() || feature.type().isFloatingPoint()
+                ? 1
+                : Math.pow(2, -8 * feature.type().getByteWidth());
+        double[] weights = random.doubles(feature.list() ? 5 : feature.getElementCount(), scale, 2 * scale)
+                .toArray();
+        Map<String, Object> term = new HashMap<>(Map.of("feature", feature.name()));
+        if (feature.list() || feature.dimension() > 0) {
+            term.put(feature.list() ? "bucket_weights" : "weights", weights);
+        } else {
+            term.put("weight", weights[0]);
+        }
+        if (feature.nullable()) {
+            term.put("null_value", 3);
+        }
+        return term;
+    }
+
+    void deployModel(String model, List<String> partitions) {
+        deployments.put(
+                model,
+                Deployment.of(model, publishVersion(model, List.of()), 1, createRequest())
+                        .withoutHistory());
+        topology = topology.addPartitions(partitions).assignModel(model, partitions);
+        notifyWatchers();
+    }
+
+    void startCanary(String model, String version, int percent) {
+        List<LeafEndpoint> modelLeaves = leaves.values().stream()
+                .filter(leaf -> model.equals(topology.findModel(leaf.partition())))
+                .toList();
+        changeDeployment(
+                model,
+                deployment ->
+                        deployment.startCanary(Canary.selectLeaves(version, percent, modelLeaves), createRequest()));
+    }
+
+    void promoteCanary(String model) {
+        changeDeployment(model, deployment -> deployment.promoteCanary(createRequest()));
+    }
+
+    void rollBack(String model, String targetVersion) {
+        changeDeployment(model, deployment -> deployment.rollBack(targetVersion, createRequest()));
+    }
+
+    void registerLeaf(LeafEndpoint endpoint) {
+        leaves.put(endpoint.leafId(), endpoint);
+        notifyWatchers();
+    }
+
+    /** Gives {@code listener} the current state at once, as a starting node waits for it. */
+    void watchState(SimulatedProcess process, Consumer<ClusterState> listener) {
+        watchers.add(new Watcher(process, listener));
+        listener.accept(getState());
+    }
+
+    void notifyWatchers() {
+        watchers.removeIf(watcher -> watcher.process.crashed);
+        for (Watcher watcher : watchers) {
+            watcher.process.runAt(
+                    events.getNanoTime() + MILLISECONDS.toNanos(random.nextInt(MAX_WATCH_DELAY_MILLIS)), () -> {
+                        if (watcher.process.registryReachable) {
+                            watcher.listener.accept(getState());
+                        }
+                    });
+        }
+    }
+
+    private void changeDeployment(String model, UnaryOperator<Deployment> change) {
+        deployments.put(model, change.apply(deployments.get(model)).withoutHistory());
+        notifyWatchers();
+    }
+
+    private static ChangeRequest createRequest() {
+        return ChangeRequest.of("simulation", "");
+    }
+}

@@ -1,0 +1,100 @@
+package io.trimfan.systemtest.simulation;
+
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.root.fetch.RowSource;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** A feature store with random latency, which remembers every revision for the checker. */
+final class SimulatedStore implements RowSource {
+    static final int ENTITY_COUNT = 24;
+
+    record Write(Scope scope, long id, long nanos, Map<String, FeatureValue> values, Row row) {}
+
+    private record Key(Scope scope, long id) {}
+
+    boolean available = true;
+
+    private final EventQueue events;
+    private final RandomGenerator random;
+    private final RandomValues values;
+    private CompletableFuture<Row[]> stalledFetch = new CompletableFuture<>();
+    private final List<Write> writes = new ArrayList<>();
+    private final Map<Key, Write> latestWrites = new HashMap<>();
+
+    SimulatedStore(EventQueue events, RandomGenerator random) {
+        this.events = events;
+        this.random = random;
+        values = new RandomValues(random.nextLong(), 0.5);
+    }
+
+    void restart() {
+        available = true;
+        stalledFetch.completeExceptionally(new IOException("the connection was reset"));
+        stalledFetch = new CompletableFuture<>();
+    }
+
+    void backfillGroup(FeatureGroup group) {
+        GroupLayout layout = GroupLayout.of(group);
+        for (long id = 0; id < ENTITY_COUNT; id++) {
+            writeGroup(layout, id);
+        }
+    }
+
+    void writeGroup(GroupLayout layout, long id) {
+        Key key = new Key(layout.getGroup().scope(), id);
+        Write previous = latestWrites.get(key);
+        Map<String, FeatureValue> merged = new HashMap<>(previous == null ? Map.of() : previous.values);
+        Map<String, FeatureValue> groupValues = values.generateValues(layout.getFeatures());
+        merged.putAll(groupValues);
+        List<PackedGroup> groups = new ArrayList<>(previous == null ? List.of() : previous.row.copyGroups());
+        groups.removeIf(group -> group.layout().equals(layout));
+        groups.add(PackedGroup.of(layout, groupValues));
+        Write write = new Write(key.scope, id, events.getNanoTime(), merged, Row.of(writes.size() + 1, groups));
+        writes.add(write);
+        latestWrites.put(key, write);
+    }
+
+    Write getWrite(long revision) {
+        return writes.get((int) revision - 1);
+    }
+
+    /** Returns how long ago a later write replaced {@code revision}, or 0 if none has. */
+    long getStalenessNanos(long revision) {
+        Write write = getWrite(revision);
+        return writes.stream()
+                .skip(revision)
+                .filter(later -> later.scope == write.scope && later.id == write.id)
+                .mapToLong(later -> events.getNanoTime() - later.nanos)
+                .findFirst()
+                .orElse(0);
+    }
+
+    @Override
+    public CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {
+        if (!available) {
+            return random.nextBoolean()
+                    ? stalledFetch
+                    : CompletableFuture.failedFuture(new IOException("the store is down"));
+        }
+        Row[] rows = Arrays.stream(ids)
+                .mapToObj(id -> latestWrites.get(new Key(scope, id)))
+                .map(write -> write == null ? null : write.row)
+                .toArray(Row[]::new);
+        CompletableFuture<Row[]> result = new CompletableFuture<>();
+        events.scheduleAfterMillis(random.nextInt(4), () -> result.complete(rows));
+        return result;
+    }
+}
