@@ -2,6 +2,7 @@ package io.trimfan.cli;
 
 import io.trimfan.cli.catalog.CatalogCommand;
 import io.trimfan.cli.cluster.ClusterCommand;
+import io.trimfan.cli.credentials.CredentialsCommand;
 import io.trimfan.cli.features.FeaturesCommand;
 import io.trimfan.cli.model.ModelCommand;
 import io.trimfan.cli.node.LeafCommand;
@@ -42,6 +43,7 @@ public final class Main {
         RootCommand.class,
         LeafCommand.class,
         RegistryCommand.class,
+        CredentialsCommand.class,
 
         // Benchmarks
 

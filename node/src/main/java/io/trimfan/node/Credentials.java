@@ -1,5 +1,6 @@
 package io.trimfan.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,6 +16,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.EnumSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -126,8 +128,9 @@ public final class Credentials {
     }
 
     /** Returns a copy with only the tokens of the given roles. */
-    public Credentials selectRoles(Role firstRole, Role... otherRoles) {
-        return new Credentials(Maps.toMap(EnumSet.of(firstRole, otherRoles), this::getToken), tls);
+    public Credentials selectRoles(Role... roles) {
+        checkArgument(roles.length > 0, "credentials without roles would turn authentication off");
+        return new Credentials(Maps.toMap(List.of(roles), this::getToken), tls);
     }
 
     /** Whether peers must authenticate. False only for {@link #NONE}. */

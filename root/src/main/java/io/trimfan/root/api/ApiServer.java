@@ -71,8 +71,9 @@ public final class ApiServer implements AutoCloseable {
             Semaphore byteBudget =
                     byteBudgets.computeIfAbsent(method.role(), _ -> new Semaphore(ApiLimits.MAX_BUFFERED_BYTES));
             for (ApiCodec codec : List.of(GrpcCodec.INSTANCE, JsonCodec.INSTANCE)) {
-                builder.service(
-                        codec.getPath(method), new UnaryEndpoint(method, codec, authorizer, byteBudget, registry));
+                builder.route()
+                        .post(codec.getPath(method))
+                        .build(new UnaryEndpoint(method, codec, authorizer, byteBudget, registry));
             }
         }
     }

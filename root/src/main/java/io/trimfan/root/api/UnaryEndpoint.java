@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.server.AbstractHttpService;
+import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceOptions;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -28,7 +28,7 @@ import java.util.stream.LongStream;
  * <p>gRPC calls take this path too, instead of generated service stubs, which buffer and parse a message before the
  * service can refuse it. See journal/client-api.md.
  */
-final class UnaryEndpoint extends AbstractHttpService {
+final class UnaryEndpoint implements HttpService {
     // Decoding a larger body would delay the event loop's other connections by milliseconds.
     private static final int MAX_EVENT_LOOP_BODY_BYTES = 256 << 10;
 
@@ -82,7 +82,7 @@ final class UnaryEndpoint extends AbstractHttpService {
     }
 
     @Override
-    protected HttpResponse doPost(ServiceRequestContext context, HttpRequest request) {
+    public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
         ApiError refusal = authorizer.findRefusal(request.headers(), method.role());
         return switch (refusal != null ? refusal : method.handler().admitCall(context, codec)) {
             case ApiError error -> reportError(error);

@@ -1,0 +1,5 @@
+/** Commands that create credentials. */
+@NullMarked
+package io.trimfan.cli.credentials;
+
+import org.jspecify.annotations.NullMarked;

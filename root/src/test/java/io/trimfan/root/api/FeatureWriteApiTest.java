@@ -1,0 +1,107 @@
+package io.trimfan.root.api;
+
+import static io.trimfan.root.api.ApiFixture.assertError;
+import static io.trimfan.root.api.ApiFixture.parseJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.TextFormat;
+import io.grpc.Status;
+import io.trimfan.api.v1.DeleteEntitiesRequest;
+import io.trimfan.api.v1.EntityScope;
+import io.trimfan.api.v1.FeaturesGrpc;
+import io.trimfan.api.v1.WriteFeaturesRequest;
+import io.trimfan.api.v1.WriteFeaturesResponse;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.value.FeatureValue;
+import java.io.IOException;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class FeatureWriteApiTest extends AbstractApiTest {
+    @Test
+    void bothProtocolsWriteSameValues() throws IOException {
+        JsonNode jsonRevisions =
+                parseJson(api.postJson("/v1/features/write", """
+                {"rows":[{"is_video":true,"embedding":[1,2],"id":"1"},{"id":2,"ctr":0.5,"is_video":false,"embedding":[3,4]}],
+                 "scope":"candidate","groups":["default","vision"]}
+                """).body()).get("revisions");
+        WriteFeaturesResponse grpcResponse = FeaturesGrpc.newBlockingStub(api.channel)
+                .writeFeatures(TextFormat.parse("""
+                scope: ENTITY_SCOPE_CANDIDATE groups: ["default", "vision"] ids: [3, 4]
+                features { key: "ctr" value { floats: 0.5 null_indexes: 0 } }
+                features { key: "is_video" value { bools: [true, false] } }
+                features { key: "embedding" value { doubles: [1, 2, 3, 4] } }
+                """, WriteFeaturesRequest.class));
+
+        Row[] rows = fetchRows(Scope.CANDIDATE, 1, 2, 3, 4);
+        assertThat(rows[0].toValues()).isEqualTo(rows[2].toValues()).containsEntry("ctr", FeatureValue.NULL);
+        assertThat(rows[1].toValues()).isEqualTo(rows[3].toValues());
+        assertThat(rows[1].toValues().get("embedding")).hasToString("float32[3.0, 4.0]");
+        assertThat(jsonRevisions.get(1).textValue()).isEqualTo(Long.toString(rows[1].getRevision()));
+        assertThat(grpcResponse.getRevisionsList()).containsExactly(rows[2].getRevision(), rows[3].getRevision());
+        assertThat(api.service.invalidatedIds).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void badRowFailsWholeBatch() {
+        assertError(
+                api.postJson("/v1/features/write", """
+                {"scope":"user","rows":[{"id":1,"age":20},{"id":2,"age":200}]}
+                """),
+                400,
+                "INVALID_ARGUMENT",
+                "row 1: value 200 does not fit feature 'age'");
+        assertError(
+                api.postJson("/v1/features/write", """
+                {"scope":"user","rows":[{"id":1,"age":20},{"age":20}]}
+                """), 400, "INVALID_ARGUMENT", "row 1: the key 'id' is required");
+        assertError(
+                api.postJson("/v1/features/write", """
+                {"scope":"user","rows":[{"id":1,"age":20,"ctr":1}]}
+                """),
+                400,
+                "INVALID_ARGUMENT",
+                "feature 'ctr' is not in the user groups [default]");
+        assertError(api.postJson("/v1/features/write", """
+                {"scope":"candidate","rows":[]}
+                """), 400, "INVALID_ARGUMENT", "[default, vision]");
+        WriteFeaturesRequest withoutAge = WriteFeaturesRequest.newBuilder()
+                .setScope(EntityScope.ENTITY_SCOPE_USER)
+                .addIds(1)
+                .build();
+        assertError(
+                () -> FeaturesGrpc.newBlockingStub(api.channel).writeFeatures(withoutAge),
+                Status.Code.INVALID_ARGUMENT,
+                "'age' is missing");
+
+        assertThat(fetchRows(Scope.USER, 1, 2)).containsOnlyNulls();
+    }
+
+    @Test
+    void bothProtocolsDeleteEntities() {
+        api.postJson("/v1/features/write", """
+                {"scope":"user","rows":[{"id":1,"age":1},{"id":2,"age":2},{"id":3,"age":3}]}
+                """);
+        api.service.invalidatedIds.clear();
+
+        assertThat(api.postJson("/v1/entities/delete", "{\"scope\":\"user\",\"ids\":[\"1\",9]}")
+                        .body())
+                .isEqualTo("{\"deleted_count\":1}");
+        DeleteEntitiesRequest request = DeleteEntitiesRequest.newBuilder()
+                .setScope(EntityScope.ENTITY_SCOPE_USER)
+                .addIds(2)
+                .build();
+        assertThat(FeaturesGrpc.newBlockingStub(api.channel)
+                        .deleteEntities(request)
+                        .getDeletedCount())
+                .isOne();
+        assertThat(fetchRows(Scope.USER, 1, 2, 3)).extracting(Objects::nonNull).containsExactly(false, false, true);
+        assertThat(api.service.invalidatedIds).containsExactly(1L, 9L, 2L);
+    }
+
+    private Row[] fetchRows(Scope scope, long... ids) {
+        return api.store.fetchRows(scope, ids).join();
+    }
+}

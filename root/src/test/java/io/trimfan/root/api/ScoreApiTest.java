@@ -1,0 +1,249 @@
+package io.trimfan.root.api;
+
+import static io.trimfan.root.api.ApiFixture.JSON_REQUEST;
+import static io.trimfan.root.api.ApiFixture.REQUEST;
+import static io.trimfan.root.api.ApiFixture.TIMEOUT;
+import static io.trimfan.root.api.ApiFixture.assertError;
+import static io.trimfan.root.api.ApiFixture.parseJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Strings;
+import com.google.protobuf.TextFormat;
+import io.grpc.Status;
+import io.trimfan.api.v1.FeatureColumn;
+import io.trimfan.api.v1.ScoreRequest;
+import io.trimfan.api.v1.ScoreResponse;
+import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.root.scoring.ScoreQuery;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ScoreApiTest extends AbstractApiTest {
+    private static final SignatureId SIGNATURE_ID =
+            FakeScoringService.CATALOG.getUnionSignature().getId();
+
+    @Test
+    void jsonResponseListsScoresAndEverythingMissing() {
+        String body = api.postJson("/v1/score", """
+                {"features":{"hour":13,"affinity":[0.5,null]},"user_id":9007199254740993,"candidate_ids":["3",-1],
+                 "partitions":["p0","p1"],"debug":true}
+                """).body();
+
+        assertThat(parseJson(body)).isEqualTo(parseJson("""
+                {"request_id":"c41d","complete":false,
+                 "results":[{"partition":"p0","model":"click","version":"7","signature_id":"%s","leaf_id":"p0-1",
+                             "scores":[0.75,null],"unscored":[{"index":1,"reason":"ENTITY_NOT_FOUND","feature":"ctr"}]}],
+                 "missing_partitions":[{"partition":"p1","reason":"DEADLINE_EXCEEDED"}],
+                 "user_revision":null,"candidate_revisions":["9223372036854775807",null],
+                 "user_cold_start":true,"cold_start_indexes":[0,1],
+                 "debug_inputs":[
+                   {"id":"3","age":30,"hour":13,"ctr":null,"is_video":true,"embedding":[0.0,1.0],"affinity":0.5,
+                    "_absent":["recent_ids"]},
+                   {"id":"-1","age":30,"hour":13,"embedding":[0.0,1.0],"affinity":null,
+                    "_absent":["recent_ids","ctr","is_video"]}]}
+                """.formatted(SIGNATURE_ID)));
+        ScoreQuery query = api.service.queries.remove();
+        assertThat(query.userId()).isEqualTo(9007199254740993L);
+        assertThat(query.timeout()).hasMillis(120);
+        assertThat(query.partitions()).containsExactly("p0", "p1");
+    }
+
+    @Test
+    void grpcResponseListsScoresAndEverythingMissing() throws IOException {
+        ScoreRequest request =
+                REQUEST.toBuilder().addCandidateIds(-1).addModels("click").build();
+
+        assertThat(api.callScore(request))
+                .isEqualTo(TextFormat.parse("""
+                request_id: "c41d"
+                results { partition: "p0" model: "click" version: "7" signature_id: "%s" leaf_id: "p0-1"
+                          scores: [0.5, nan] unscored { index: 1 reason: "ENTITY_NOT_FOUND" feature: "ctr" } }
+                missing_partitions { partition: "p1" reason: "DEADLINE_EXCEEDED" }
+                candidate_revisions: [9223372036854775807, 0]
+                user_cold_start: true
+                cold_start_indexes: [0, 1]
+                """.formatted(SIGNATURE_ID), ScoreResponse.class));
+        assertThat(api.service.queries.remove().models()).containsExactly("click");
+        assertThat(api.callScore(request.toBuilder().setDebug(true).build()).getDebugInputsList())
+                .extracting(row -> parseJson(row).get("id").asText())
+                .containsExactly("2", "-1");
+    }
+
+    @Test
+    void earlierOfGrpcDeadlineAndDeadlineFieldApplies() {
+        api.callScore(REQUEST.toBuilder().setDeadlineMs(50).build());
+        assertThat(api.service.queries.remove().timeout()).hasMillis(50);
+
+        api.callScore(
+                REQUEST.toBuilder().setDeadlineMs(ApiLimits.MAX_DEADLINE_MILLIS).build());
+        assertThat(api.service.queries.remove().timeout()).isBetween(TIMEOUT.dividedBy(2), TIMEOUT);
+    }
+
+    @Test
+    void unknownFeatureIsIgnoredOnlyWhileCatalogIsStale() {
+        String json = "{\"user_id\":1,\"features\":{\"größe\":[[1]],\"hour\":2},\"candidate_ids\":[2]}";
+        ScoreRequest request = REQUEST.toBuilder()
+                .putFeatures("größe", FeatureColumn.getDefaultInstance())
+                .build();
+        assertError(api.postJson("/v1/score", json), 400, "INVALID_ARGUMENT", "'größe' is not in the catalog");
+        assertError(() -> api.callScore(request), Status.Code.INVALID_ARGUMENT, "'größe' is not in the catalog");
+
+        api.service.catalogCurrent = false;
+        assertThat(api.postJson("/v1/score", json).statusCode()).isEqualTo(200);
+        assertThat(api.service.queries.remove().features().getColumns()).hasSize(1);
+        assertThat(api.callScore(request).getResultsCount()).isOne();
+    }
+
+    @Test
+    void oversizedRequestsAreRefusedAndConnectionsStayUsable() {
+        ScoreRequest largest = ScoreRequest.newBuilder()
+                .addAllCandidateIds(Collections.nCopies(ApiLimits.MAX_ENTITY_COUNT, 1L))
+                .build();
+        ScoreRequest tooLong = REQUEST.toBuilder()
+                .addModels("x".repeat(ApiLimits.MAX_BODY_BYTES))
+                .build();
+        String tooMany = "{\"candidate_ids\":[" + "1,".repeat(ApiLimits.MAX_ENTITY_COUNT) + "1]}";
+
+        assertError(api.postJson("/v1/score", tooMany), 413, "TOO_LARGE", "limit of 20000");
+        assertError(
+                () -> api.callScore(largest.toBuilder().addCandidateIds(1).build()),
+                Status.Code.RESOURCE_EXHAUSTED,
+                "limit of 20000");
+        assertError(
+                api.postJson("/v1/score", " ".repeat(ApiLimits.MAX_BODY_BYTES + 1)),
+                413,
+                "TOO_LARGE",
+                "16777216 bytes");
+        // More bytes in total than the shared budget, which each failed call must therefore return.
+        for (int index = 0; index <= ApiLimits.MAX_BUFFERED_BYTES / ApiLimits.MAX_BODY_BYTES; index++) {
+            assertError(() -> api.callScore(tooLong), Status.Code.RESOURCE_EXHAUSTED, "16777216 bytes");
+        }
+        assertThat(api.callScore(largest).getResults(0).getScoresCount()).isEqualTo(ApiLimits.MAX_ENTITY_COUNT);
+        assertThat(api.postJson("/v1/score", Strings.padEnd(JSON_REQUEST, ApiLimits.MAX_BODY_BYTES, ' '))
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void overloadIsRefusedBeforeBodyArrives() throws IOException {
+        api.service.overloaded = true;
+
+        try (Socket socket = sendIncompleteRequest()) {
+            assertThat(readStatusLine(socket)).startsWith("HTTP/1.1 429");
+        }
+        assertError(api.postJson("/v1/score", "not JSON"), 429, "RESOURCE_EXHAUSTED", "overloaded");
+        assertThat(api.fetchPath("/metrics").body())
+                .contains(
+                        "trimfan_api_errors_total{code=\"RESOURCE_EXHAUSTED\",method=\"Score\",protocol=\"json\"} 2.0");
+    }
+
+    @Test
+    void refusalsDoNotDisturbAdmittedCallOnSameConnection() throws Exception {
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        Future<ScoreResponse> admitted = startBlockedCall(gate);
+        api.service.overloaded = true;
+        ScoreRequest request = ScoreRequest.newBuilder()
+                .addAllCandidateIds(Collections.nCopies(5_000, 1L))
+                .build();
+
+        // Several times the connection's flow-control window.
+        List<Future<ScoreResponse>> refused =
+                Stream.generate(() -> startCall(request)).limit(1_000).toList();
+        for (Future<ScoreResponse> call : refused) {
+            assertThatThrownBy(call::get).hasMessageContaining("RESOURCE_EXHAUSTED: the root is overloaded");
+        }
+        gate.complete(null);
+        assertThat(admitted.get().getResultsCount()).isOne();
+        api.service.overloaded = false;
+        assertThat(api.callScore(request).getResultsCount()).isOne();
+    }
+
+    @Test
+    void abandonedOrStalledUploadReleasesItsPermit() throws IOException {
+        try (Socket _ = sendIncompleteRequest()) {
+            await().atMost(TIMEOUT).until(() -> api.service.heldPermitCount.get() == 1);
+        }
+        try (Socket socket = sendIncompleteRequest()) {
+            assertThat(readStatusLine(socket)).startsWith("HTTP/1.1 408");
+            assertThat(api.service.heldPermitCount).hasValue(0);
+        }
+    }
+
+    @Test
+    void unexpectedFailureIsNotExposedToClient() {
+        api.service.responder = _ -> CompletableFuture.failedFuture(new IllegalStateException("injected by a test"));
+
+        assertError(api.postJson("/v1/score", JSON_REQUEST), 500, "INTERNAL", "the root's log has the cause");
+        assertError(() -> api.callScore(REQUEST), Status.Code.INTERNAL, "the root's log has the cause");
+    }
+
+    @Test
+    void drainAnswersCallsInProgressAndRefusesNewConnections() throws Exception {
+        int port = api.server.getPort();
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        Future<ScoreResponse> call = startBlockedCall(gate);
+
+        Thread closer = Thread.ofPlatform().start(api.server::close);
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThatThrownBy(
+                                () -> new Socket(InetAddress.getLoopbackAddress(), port).close())
+                        .isInstanceOf(ConnectException.class));
+        assertThat(closer.join(Duration.ofMillis(500))).isFalse();
+        gate.complete(null);
+
+        assertThat(call.get().getResultsCount()).isOne();
+        assertThat(closer.join(TIMEOUT)).isTrue();
+    }
+
+    @Test
+    void warmUpCallsServiceThatIsNotReady() {
+        api.service.ready = false;
+        ApiWarmUp.warmUp(
+                api.service,
+                List.of(new ScoreQuery(5, new long[] {6}, InlineFeatures.NONE, TIMEOUT, List.of(), List.of())));
+
+        assertThat(api.service.queries)
+                .hasSizeGreaterThan(1)
+                .extracting(ScoreQuery::userId)
+                .containsOnly(5L);
+    }
+
+    private Future<ScoreResponse> startCall(ScoreRequest request) {
+        return ScoringGrpc.newFutureStub(api.channel).withDeadlineAfter(TIMEOUT).score(request);
+    }
+
+    private Future<ScoreResponse> startBlockedCall(CompletableFuture<Void> gate) {
+        api.service.responder = query -> gate.thenApply(_ -> FakeScoringService.createResult(query));
+        Future<ScoreResponse> call = startCall(REQUEST);
+        await().atMost(TIMEOUT).until(() -> !api.service.queries.isEmpty());
+        return call;
+    }
+
+    private Socket sendIncompleteRequest() throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), api.server.getPort());
+        socket.setSoTimeout(Math.toIntExact(TIMEOUT.toMillis()));
+        socket.getOutputStream()
+                .write("POST /v1/score HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n\r\n{".getBytes(UTF_8));
+        return socket;
+    }
+
+    private static String readStatusLine(Socket socket) throws IOException {
+        return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+    }
+}
