@@ -1,5 +1,6 @@
 package io.trimfan.cli;
 
+import io.trimfan.cli.bench.BenchCommand;
 import io.trimfan.cli.catalog.CatalogCommand;
 import io.trimfan.cli.cluster.ClusterCommand;
 import io.trimfan.cli.credentials.CredentialsCommand;
@@ -46,7 +47,7 @@ public final class Main {
         CredentialsCommand.class,
 
         // Benchmarks
-
+        BenchCommand.class,
     };
 
     private static final Set<String> NODE_COMMANDS = Set.of("root", "leaf", "registry");

@@ -3,6 +3,7 @@ package io.trimfan.launcher;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.node.Credentials;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,11 @@ public record ClusterFile(
         }
         Path credentialsFile = file.toAbsolutePath().resolveSibling(content.credentials);
         return of(content.registry, content.featureStore, content.roots, credentialsFile.toString());
+    }
+
+    /** Returns a client for the nodes' HTTP endpoints, which trusts the cluster's certificate authority. */
+    public HttpClient createHttpClient() {
+        return ClusterSecrets.createHttpClient(loadCredentials().getTls());
     }
 
     public Credentials loadCredentials() {

@@ -6,6 +6,7 @@ import io.trimfan.node.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -93,8 +94,13 @@ record ClusterSecrets(Path directory, Security security) {
                 toPem("PRIVATE KEY", keyStore.getKey(KEY_ALIAS, password).getEncoded()));
     }
 
-    /** Returns a context for the JDK's HTTP client that trusts only the cluster's certificate. */
-    static SSLContext createClientContext(TlsFiles tls) {
+    static HttpClient createHttpClient(@Nullable TlsFiles tls) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+        return (tls == null ? builder : builder.sslContext(createClientContext(tls))).build();
+    }
+
+    private static SSLContext createClientContext(TlsFiles tls) {
         try (InputStream certificate = Files.newInputStream(tls.caCertificate())) {
             KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
             trustStore.load(null, null);

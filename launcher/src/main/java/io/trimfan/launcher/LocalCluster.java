@@ -9,7 +9,6 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.launcher.ClusterDirectory.Manifest;
 import io.trimfan.launcher.ClusterSpec.Security;
-import io.trimfan.node.TlsFiles;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.TopologyAdmin;
 import java.net.HttpURLConnection;
@@ -47,7 +46,8 @@ public final class LocalCluster implements AutoCloseable {
     private final ValkeyServers valkey;
     private final NodeCommands commands;
     private final Map<String, NodeProcess> processes;
-    private final Supplier<HttpClient> httpClient = Suppliers.memoize(this::createHttpClient);
+    private final Supplier<HttpClient> httpClient =
+            Suppliers.memoize(() -> getClusterFile().createHttpClient());
     private volatile boolean isNew;
     private volatile boolean isOwned;
     private volatile boolean isClosed;
@@ -308,13 +308,6 @@ public final class LocalCluster implements AutoCloseable {
                     Code.NOT_FOUND, "the cluster has no node '%s'; 'trimfan cluster status' lists the node IDs", id);
         }
         return process;
-    }
-
-    private HttpClient createHttpClient() {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
-        TlsFiles tls = layout.getSecrets().findTlsFiles();
-        return (tls == null ? builder : builder.sslContext(ClusterSecrets.createClientContext(tls))).build();
     }
 
     /** Runs {@code action} on all nodes of {@code roles} at once. Throws the first failure without waiting. */

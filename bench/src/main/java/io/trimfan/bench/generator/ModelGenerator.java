@@ -3,6 +3,10 @@ package io.trimfan.bench.generator;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.ImmutableTable;
+import com.google.common.collect.Table;
+import com.google.common.collect.Tables;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.ModelShape;
 import io.trimfan.core.catalog.Feature;
@@ -12,8 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -24,7 +26,7 @@ public final class ModelGenerator {
     private record VersionKey(int modelIndex, String version) {}
 
     private final Dataset dataset;
-    private final Map<VersionKey, ModelSpec> versions = new ConcurrentHashMap<>();
+    private final Table<Integer, String, ModelSpec> versions = Tables.synchronizedTable(HashBasedTable.create());
 
     public ModelGenerator(Dataset dataset) {
         this.dataset = dataset;
@@ -36,8 +38,15 @@ public final class ModelGenerator {
     /** Returns {@link #INITIAL_VERSION} or a version that was passed to {@link #deriveVersion}. */
     public ModelSpec getModel(int modelIndex, String version) {
         return requireNonNull(
-                versions.get(new VersionKey(modelIndex, version)),
+                versions.get(modelIndex, version),
                 () -> "model %d has no generated version '%s'".formatted(modelIndex, version));
+    }
+
+    /** Returns every version so far, by model index and version. */
+    public Table<Integer, String, ModelSpec> copyVersions() {
+        synchronized (versions) {
+            return ImmutableTable.copyOf(versions);
+        }
     }
 
     /**
@@ -87,7 +96,7 @@ public final class ModelGenerator {
             case LINEAR -> LinearSpec.generateModel(sorted, random);
             case TREES -> TreeSpec.generateModel(getShape(key), sorted, random);
         };
-        versions.put(key, model);
+        versions.put(key.modelIndex(), key.version(), model);
     }
 
     private List<GeneratedFeature> selectReadable(VersionKey key, List<GeneratedFeature> features) {

@@ -7,6 +7,8 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.trimfan.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -107,6 +109,26 @@ public record Workload(
                 rootCacheMegabytes,
                 newTraffic,
                 newEvents);
+    }
+
+    /** Returns a workload in which every phase but the overload phases has the given rate. */
+    public Workload withRate(double requestsPerSecond) {
+        List<Traffic.Phase> phases = traffic.phases().stream()
+                .map(phase ->
+                        phase.overload() ? phase : new Traffic.Phase(phase.durationSeconds(), requestsPerSecond, false))
+                .toList();
+        return withSchedule(traffic.withPhases(traffic.warmupSeconds(), phases), events);
+    }
+
+    /** Returns a workload with the times of all phases and events multiplied by {@code factor}. The warm-up stays. */
+    public Workload scaleTime(double factor) {
+        ObjectNode document = Json.MAPPER.valueToTree(this);
+        for (String key : List.of("at_s", "duration_s", "restart_after_s")) {
+            for (JsonNode parent : document.findParents(key)) {
+                ((ObjectNode) parent).put(key, parent.get(key).asDouble() * factor);
+            }
+        }
+        return parse(Json.toBytes(document));
     }
 
     private static void checkFault(Event.Fault fault, int partitionCount) {

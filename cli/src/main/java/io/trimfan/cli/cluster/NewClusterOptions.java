@@ -2,16 +2,13 @@ package io.trimfan.cli.cluster;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterSpec;
-import io.trimfan.launcher.ClusterSpec.Security;
-import io.trimfan.launcher.NodeRole;
 import io.trimfan.launcher.StoreSpec;
 import io.trimfan.store.FeatureStore;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code cluster start} that describe a new cluster. */
-final class NewClusterOptions {
+final class NewClusterOptions extends NodeFlagOptions {
     private static final String SQLITE_PREFIX = "sqlite:";
 
     @Option(names = "--partitions", required = true, paramLabel = "N", description = "Partitions, named p0, p1, ...")
@@ -36,44 +33,14 @@ final class NewClusterOptions {
     @Option(names = "--cache-megabytes", paramLabel = "N", description = "Feature cache of each root. Default: 256.")
     private int cacheMegabytes = 256;
 
-    @Option(
-            names = "--security",
-            paramLabel = "none|tokens|tls",
-            description = "Generate and require tokens, or tokens and TLS. Default: none.")
-    private Security security = Security.NONE;
-
-    @Option(names = "--trimming", paramLabel = "on|off", description = "See 'trimfan root --help'.")
-    private @Nullable String trimming;
-
-    @Option(names = "--row-reuse", paramLabel = "on|off|auto", description = "See 'trimfan root --help'.")
-    private @Nullable String rowReuse;
-
-    @Option(names = "--root-option", paramLabel = "NAME=VALUE", description = "Pass --NAME=VALUE to every root.")
-    private String[] rootOptions = {};
-
-    @Option(names = "--leaf-option", paramLabel = "NAME=VALUE", description = "Pass --NAME=VALUE to every leaf.")
-    private String[] leafOptions = {};
-
     ClusterSpec toSpec(Path directory) {
         ClusterSpec.Builder spec = ClusterSpec.builder(directory, partitionCount)
                 .replicaCount(replicaCount)
                 .rootCount(rootCount)
                 .featureStore(toStoreSpec())
                 .cacheMegabytes(cacheMegabytes)
-                .security(security)
                 .detached(true);
-        if (trimming != null) {
-            spec.addArguments(NodeRole.ROOT, "--trimming=" + trimming);
-        }
-        if (rowReuse != null) {
-            spec.addArguments(NodeRole.ROOT, "--row-reuse=" + rowReuse);
-        }
-        for (String option : rootOptions) {
-            spec.addArguments(NodeRole.ROOT, "--" + option);
-        }
-        for (String option : leafOptions) {
-            spec.addArguments(NodeRole.LEAF, "--" + option);
-        }
+        configureNodes(spec);
         return spec.build();
     }
 

@@ -1,0 +1,60 @@
+package io.trimfan.bench.check;
+
+import io.trimfan.bench.generator.LinearSpec;
+import io.trimfan.bench.generator.ModelSpec;
+import io.trimfan.bench.generator.TreeSpec;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Signature;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One model version as the checker knows it, from the generator and not from the published file. Immutable. */
+final class ReferenceModel {
+    private final ScalarScorer scorer;
+    private final Signature signature;
+    private final String signatureId;
+    private final List<ReferenceRow.Slot> slots;
+    private final List<ReferenceRow.Group> groups;
+
+    ReferenceModel(ModelSpec spec, ReferenceRow.Layout layout) {
+        scorer = switch (spec) {
+            case LinearSpec linear -> new ScalarLinearScorer(linear, layout);
+            case TreeSpec trees -> new ScalarTreeScorer(trees, layout);
+        };
+        signature = spec.getSignature();
+        signatureId = signature.getId().toString();
+        slots = signature.getFeatures().stream().map(layout::getSlot).toList();
+        Set<ReferenceRow.Slot> readSlots = Set.copyOf(slots);
+        groups = layout.getGroups().stream()
+                .map(group -> new ReferenceRow.Group(
+                        group.index(),
+                        group.scope(),
+                        group.name(),
+                        group.slots().stream().filter(readSlots::contains).toList()))
+                .filter(group -> !group.slots().isEmpty())
+                .toList();
+    }
+
+    ScalarScorer getScorer() {
+        return scorer;
+    }
+
+    String getSignatureId() {
+        return signatureId;
+    }
+
+    @Nullable
+    Feature findFeature(String name) {
+        return signature.findFeature(name);
+    }
+
+    List<ReferenceRow.Slot> getSlots() {
+        return slots;
+    }
+
+    /** Returns the groups that the model reads, each with only the slots that it reads. */
+    List<ReferenceRow.Group> getGroups() {
+        return groups;
+    }
+}

@@ -1,0 +1,102 @@
+package io.trimfan.bench.check;
+
+import com.google.common.collect.Sets;
+import io.trimfan.bench.history.RowWrite;
+import io.trimfan.bench.workload.Workload;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the content of the row revision that a response names. Immutable. */
+final class RowIndex {
+    /** One revision of one entity's row. */
+    static final class RowVersion {
+        private final Scope scope;
+        private final int id;
+        private final int generation;
+        private final WrittenGroups groups;
+        private final @Nullable RowVersion previous;
+        private double supersededAt = Double.POSITIVE_INFINITY;
+
+        private RowVersion(Scope scope, int id, int generation, WrittenGroups groups, @Nullable RowVersion previous) {
+            this.scope = scope;
+            this.id = id;
+            this.generation = generation;
+            this.groups = groups;
+            this.previous = previous;
+        }
+
+        /** Returns the generation of a group's values. Updates rewrite only the default group. */
+        int getGeneration(String group) {
+            return group.equals(Feature.DEFAULT_GROUP) ? generation : 0;
+        }
+
+        boolean mayHaveGroup(String group) {
+            return groups.attempted().contains(group);
+        }
+
+        boolean mustHaveGroup(String group) {
+            return groups.acknowledged().contains(group);
+        }
+
+        /** Returns when the first later write that was acknowledged took effect, or infinity. */
+        double getSupersededAt() {
+            return supersededAt;
+        }
+    }
+
+    /** The two sets differ after a failed write, which the store may or may not have applied. */
+    private record WrittenGroups(Set<String> attempted, Set<String> acknowledged) {
+        static final WrittenGroups INITIAL =
+                new WrittenGroups(Set.of(Feature.DEFAULT_GROUP), Set.of(Feature.DEFAULT_GROUP));
+
+        WrittenGroups applyWrite(RowWrite write) {
+            String group = write.addedGroup();
+            if (group == null) {
+                return this;
+            }
+            return new WrittenGroups(
+                    Sets.union(attempted, Set.of(group)).immutableCopy(),
+                    Double.isFinite(write.appliedAt())
+                            ? Sets.union(acknowledged, Set.of(group)).immutableCopy()
+                            : acknowledged);
+        }
+    }
+
+    private final Map<Long, RowVersion> rowByRevision = new HashMap<>();
+
+    RowIndex(Workload workload, List<RowWrite> writes) {
+        @Nullable RowVersion[] latestUsers = new RowVersion[workload.userCount()];
+        @Nullable RowVersion[] latestCandidates = new RowVersion[workload.candidateCount()];
+        for (RowWrite write : writes) {
+            addWrite(write, write.scope() == Scope.USER ? latestUsers : latestCandidates);
+        }
+    }
+
+    /** Returns null if the benchmark never gave the entity that revision. */
+    @Nullable
+    RowVersion findRow(Scope scope, long id, long revision) {
+        RowVersion row = rowByRevision.get(revision);
+        return row != null && row.scope == scope && row.id == id ? row : null;
+    }
+
+    private void addWrite(RowWrite write, @Nullable RowVersion[] latestById) {
+        Map<WrittenGroups, WrittenGroups> transitions = new HashMap<>();
+        for (int index = 0; index < write.ids().length; index++) {
+            int id = write.ids()[index];
+            RowVersion previous = latestById[id];
+            for (RowVersion row = previous; row != null && row.supersededAt > write.appliedAt(); row = row.previous) {
+                row.supersededAt = write.appliedAt();
+            }
+            WrittenGroups groups = transitions.computeIfAbsent(
+                    previous == null ? WrittenGroups.INITIAL : previous.groups, before -> before.applyWrite(write));
+            RowVersion row = new RowVersion(write.scope(), id, write.generations()[index], groups, previous);
+            latestById[id] = row;
+            rowByRevision.put(write.firstRevision() + index, row);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.trimfan.bench.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What the checker found in a set of responses, the warm-up's included. Its collections are mutable, and it is not
+ * thread-safe.
+ *
+ * @param examples a description of one violation of each kind
+ * @param requiredBytesByPartition the required bytes of the requests that each partition answered
+ * @param scoreCountByLeaf the scores that responses attributed to each leaf
+ * @param secondsByRollback from the start of each rollback to the last response from a version that it withdrew
+ */
+public record Tally(
+        List<Outcome> outcomes,
+        Map<Violation, Long> violations,
+        Map<Violation, String> examples,
+        Map<String, Long> failureStatuses,
+        Map<String, Long> missingReasons,
+        Map<String, Long> unscoredReasons,
+        Map<String, Long> requiredBytesByPartition,
+        Map<String, Long> scoreCountByLeaf,
+        Map<String, Double> secondsByRollback) {
+
+    public static Tally createEmpty() {
+        return new Tally(
+                new ArrayList<>(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new HashMap<>(),
+                new HashMap<>(),
+                new HashMap<>());
+    }
+
+    public void addAll(Tally other) {
+        outcomes.addAll(other.outcomes);
+        addCounts(violations, other.violations);
+        other.examples.forEach(examples::putIfAbsent);
+        addCounts(failureStatuses, other.failureStatuses);
+        addCounts(missingReasons, other.missingReasons);
+        addCounts(unscoredReasons, other.unscoredReasons);
+        addCounts(requiredBytesByPartition, other.requiredBytesByPartition);
+        addCounts(scoreCountByLeaf, other.scoreCountByLeaf);
+        other.secondsByRollback.forEach((rollback, seconds) -> secondsByRollback.merge(rollback, seconds, Math::max));
+    }
+
+    public long countViolations(Violation violation) {
+        return violations.getOrDefault(violation, 0L);
+    }
+
+    /** Returns one line per kind of violation that occurred. */
+    public List<String> describeViolations() {
+        return violations.entrySet().stream()
+                .map(count -> "%d x %s, for example %s"
+                        .formatted(count.getValue(), count.getKey(), examples.get(count.getKey())))
+                .toList();
+    }
+
+    private static <K> void addCounts(Map<K, Long> counts, Map<K, Long> additions) {
+        additions.forEach((key, count) -> counts.merge(key, count, Long::sum));
+    }
+}

@@ -1,0 +1,122 @@
+package io.trimfan.bench.driver;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.EventLoopGroup;
+import io.trimfan.api.v1.ScoreRequest;
+import io.trimfan.bench.generator.Dataset;
+import io.trimfan.bench.generator.RequestGenerator;
+import io.trimfan.bench.generator.Seeds;
+import io.trimfan.bench.history.BenchClock;
+import io.trimfan.bench.workload.Traffic;
+import io.trimfan.bench.workload.Workload;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.node.Credentials;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
+
+/** Sends a plan's requests to the roots and logs every outcome. The calling thread only keeps the schedule. */
+final class LoadDriver implements AutoCloseable {
+    private static final int MIN_CONNECTIONS_PER_ROOT = 4;
+    private static final double CONNECT_TIMEOUT_SECONDS = 30;
+    // A late response is incomplete, but its scores are still checked if it arrives within this time.
+    private static final Duration LATE_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
+
+    private final DrivePlan plan;
+    private final RequestGenerator generator;
+    private final RequestEncoder encoder;
+    private final RandomGenerator random;
+    private final Duration timeout;
+    private final ListMultimap<HostAndPort, RootConnection> connectionsByRoot = LinkedListMultimap.create();
+    private final List<RootConnection> connections;
+    private final ExchangeLog log;
+    private final Semaphore endedCalls = new Semaphore(0);
+    private int openCallCount;
+
+    LoadDriver(
+            DrivePlan plan, List<HostAndPort> roots, Credentials credentials, EventLoopGroup eventLoops, Path logFile) {
+        this.plan = plan;
+        Workload workload = plan.workload();
+        generator = new RequestGenerator(workload);
+        encoder = new RequestEncoder(new Dataset(workload));
+        random = Seeds.createRandom(workload.seed(), "driver " + plan.driverIndex(), plan.trialIndex());
+        timeout = LATE_RESPONSE_TIMEOUT.plusMillis(workload.traffic().deadlineMillis());
+        for (HostAndPort root : roots) {
+            for (int index = 0; index < Math.max(MIN_CONNECTIONS_PER_ROOT, Iterables.size(eventLoops)); index++) {
+                connectionsByRoot.put(root, new RootConnection(root, credentials, eventLoops.next()));
+            }
+        }
+        connections = List.copyOf(connectionsByRoot.values());
+        log = new ExchangeLog(logFile);
+    }
+
+    void waitUntilConnected() {
+        double deadline = BenchClock.getSeconds() + CONNECT_TIMEOUT_SECONDS;
+        connectionsByRoot.forEach((root, connection) -> {
+            while (!connection.isConnected()) {
+                if (BenchClock.getSeconds() > deadline) {
+                    throw new TrimfanException(TrimfanException.Code.UNAVAILABLE, "cannot connect to root %s", root);
+                }
+                BenchClock.sleepFor(0.01);
+            }
+        });
+    }
+
+    /** Sends Poisson arrivals, whether or not responses return. The warm-up ends at {@code origin}. */
+    void sendTraffic(double origin) {
+        Traffic traffic = plan.workload().traffic();
+        sendPhase(origin, -traffic.warmupSeconds(), 0, traffic.phases().getFirst());
+        double start = 0;
+        for (Traffic.Phase phase : traffic.phases()) {
+            sendPhase(origin, start, start + phase.durationSeconds(), phase);
+            start += phase.durationSeconds();
+        }
+    }
+
+    private void sendPhase(double origin, double start, double end, Traffic.Phase phase) {
+        double meanGap = plan.driverCount() / phase.requestsPerSecond();
+        double scheduledAt = start + meanGap * random.nextExponential();
+        while (scheduledAt < end) {
+            BenchClock.sleepUntil(origin + scheduledAt);
+            sendRequest(origin, scheduledAt);
+            scheduledAt += meanGap * random.nextExponential();
+        }
+    }
+
+    void sendRequest(double origin, double scheduledAt) {
+        long number = random.nextLong();
+        RootConnection connection = connections.get(random.nextInt(connections.size()));
+        openCallCount++;
+        connection.getEventLoop().execute(() -> {
+            ScoreRequest request =
+                    encoder.encodeRequest(generator.generateRequest(number, generator.getPopularityEpoch(scheduledAt)));
+            double sendDelay = BenchClock.getSeconds() - origin - scheduledAt;
+            connection.sendRequest(request, timeout, (status, digest) -> {
+                double latency = BenchClock.getSeconds() - origin - scheduledAt;
+                log.addExchange(new Exchange(number, scheduledAt, sendDelay, latency, status, digest));
+                endedCalls.release();
+            });
+        });
+    }
+
+    void waitForResponses() {
+        if (!Uninterruptibles.tryAcquireUninterruptibly(endedCalls, openCallCount, timeout.plusMinutes(5))) {
+            throw new IllegalStateException(
+                    "%d calls never ended".formatted(openCallCount - endedCalls.availablePermits()));
+        }
+        openCallCount = 0;
+    }
+
+    @Override
+    public void close() {
+        waitForResponses();
+        connections.forEach(RootConnection::close);
+        log.close();
+    }
+}

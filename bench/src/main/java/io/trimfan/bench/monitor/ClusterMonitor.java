@@ -1,0 +1,147 @@
+package io.trimfan.bench.monitor;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.trimfan.bench.history.BenchClock;
+import io.trimfan.bench.monitor.Measurements.LeafInterval;
+import io.trimfan.launcher.NodeRole;
+import java.net.http.HttpClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Samples a cluster during one trial. Each node has its own virtual thread, so a paused node delays no other. */
+public final class ClusterMonitor {
+    public static final String LEAF_RECEIVED_BYTES = "trimfan_leaf_received_bytes_total";
+
+    private static final int ROOT_PERIOD_SECONDS = 1;
+    // A scrape costs a leaf as much CPU as dozens of requests, so leaves are scraped rarely and at different times.
+    private static final int LEAF_PERIOD_SECONDS = 5;
+    private static final int PROCESS_PERIOD_SECONDS = 5;
+    // All nodes are scraped at once when counting starts. That burst belongs in the warm-up.
+    private static final double START_LEAD_SECONDS = 0.5;
+
+    private final Map<MetricsEndpoint, CounterScraper> scrapers;
+    private final ProcessSampler processSampler;
+    private final Set<String> interruptedLeaves = ConcurrentHashMap.newKeySet();
+
+    // Guarded by this.
+    private final Map<String, Double> counters = new TreeMap<>();
+    private final Map<String, Double> cpuSecondsByRole = new TreeMap<>();
+    private final List<LeafInterval> leafIntervals = new ArrayList<>();
+    private final Map<Integer, Double> sentBytesBySecond = new TreeMap<>();
+
+    private volatile double origin;
+
+    /** Takes each node's first sample. */
+    public ClusterMonitor(HttpClient client, List<MetricsEndpoint> endpoints, List<LocalProcess> processes) {
+        scrapers = Maps.toMap(endpoints, endpoint -> new CounterScraper(client, endpoint.uri()));
+        processSampler = new ProcessSampler(processes);
+        scrapers.keySet().stream()
+                .map(endpoint -> startTask(() -> scrapeNode(endpoint)))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    /** Samples in the background for {@code durationSeconds} from {@code warmupEnd}. */
+    public CompletableFuture<?> startSampling(double warmupEnd, double durationSeconds) {
+        origin = warmupEnd;
+        List<CompletableFuture<?>> tasks = new ArrayList<>();
+        tasks.add(
+                startSchedule(PROCESS_PERIOD_SECONDS, PROCESS_PERIOD_SECONDS, durationSeconds, this::sampleProcesses));
+        for (MetricsEndpoint endpoint : scrapers.keySet()) {
+            boolean isRoot = endpoint.partition() == null;
+            double period = isRoot ? ROOT_PERIOD_SECONDS : LEAF_PERIOD_SECONDS;
+            double offset = isRoot ? period : period * tasks.size() / scrapers.size();
+            tasks.add(startSchedule(offset, period, durationSeconds, () -> scrapeNode(endpoint)));
+        }
+        return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Takes each node's last sample. Call it after the sampling has ended and the last response has arrived. */
+    public Measurements finishSampling() {
+        sampleProcesses();
+        scrapers.keySet().stream()
+                .map(endpoint -> startTask(() -> {
+                    if (!scrapeNode(endpoint)) {
+                        interruptedLeaves.add(endpoint.nodeId());
+                    }
+                }))
+                .toList()
+                .forEach(CompletableFuture::join);
+        // The operating system's figure replaces a node's own wherever the node is on this machine.
+        cpuSecondsByRole.putAll(processSampler.getCpuSecondsByRole());
+        return new Measurements(
+                origin - START_LEAD_SECONDS,
+                counters,
+                cpuSecondsByRole,
+                leafIntervals,
+                interruptedLeaves,
+                sentBytesBySecond,
+                processSampler.getSamples());
+    }
+
+    private CompletableFuture<?> startSchedule(double offset, double period, double duration, Runnable task) {
+        return startTask(() -> {
+            BenchClock.sleepUntil(origin - START_LEAD_SECONDS);
+            task.run();
+            for (double second = offset;
+                    second < duration && BenchClock.getSeconds() < origin + duration;
+                    second += period) {
+                BenchClock.sleepUntil(origin + second);
+                task.run();
+            }
+        });
+    }
+
+    private static CompletableFuture<?> startTask(Runnable task) {
+        return CompletableFuture.runAsync(task, Thread::startVirtualThread);
+    }
+
+    private void sampleProcesses() {
+        processSampler.takeSample((int) (BenchClock.getSeconds() - origin));
+    }
+
+    private boolean scrapeNode(MetricsEndpoint endpoint) {
+        Optional<CounterScraper.Increase> increase =
+                requireNonNull(scrapers.get(endpoint)).scrapeIncrease();
+        increase.ifPresent(value -> addIncrease(endpoint, value));
+        return increase.isPresent();
+    }
+
+    private synchronized void addIncrease(MetricsEndpoint endpoint, CounterScraper.Increase increase) {
+        String partition = endpoint.partition();
+        if (partition != null) {
+            leafIntervals.add(new LeafInterval(
+                    endpoint.nodeId(),
+                    partition,
+                    increase.start(),
+                    increase.end(),
+                    increase.getValue(LEAF_RECEIVED_BYTES),
+                    increase.getValue("trimfan_leaf_required_bytes_total"),
+                    increase.getValue("trimfan_leaf_scored_candidates_total")));
+            if (increase.restarted()) {
+                interruptedLeaves.add(endpoint.nodeId());
+            }
+        }
+        if (increase.start() < origin - START_LEAD_SECONDS) {
+            return;
+        }
+        increase.bySeries().forEach((series, value) -> counters.merge(series, value, Double::sum));
+        NodeRole role = partition == null ? NodeRole.ROOT : NodeRole.LEAF;
+        cpuSecondsByRole.merge(role.toString(), increase.getValue(CounterScraper.CPU_NANOS) / 1e9, Double::sum);
+        double sentBytesPerSecond =
+                increase.getValue("trimfan_root_sent_bytes_total") / (increase.end() - increase.start());
+        for (long second = Math.round(increase.start() - origin);
+                second < Math.round(increase.end() - origin);
+                second++) {
+            sentBytesBySecond.merge((int) second, sentBytesPerSecond, Double::sum);
+        }
+    }
+}

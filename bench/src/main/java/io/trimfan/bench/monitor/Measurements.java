@@ -1,0 +1,41 @@
+package io.trimfan.bench.monitor;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a {@link ClusterMonitor} saw. Times are {@link BenchClock} seconds.
+ *
+ * @param start when {@code counters} and {@code cpuSecondsByRole} began to count, just before the end of the warm-up
+ * @param counters the increase of each series, summed over nodes, models and versions
+ * @param leafIntervals these also cover the warm-up
+ * @param interruptedLeaves the leaves with a gap in their counters, because they restarted or did not answer
+ */
+public record Measurements(
+        double start,
+        Map<String, Double> counters,
+        Map<String, Double> cpuSecondsByRole,
+        List<LeafInterval> leafIntervals,
+        Set<String> interruptedLeaves,
+        Map<Integer, Double> sentBytesBySecond,
+        List<ResourceSample> resources) {
+
+    /** The increase of one leaf's counters between two scrapes. */
+    public record LeafInterval(
+            String leafId,
+            String partition,
+            double start,
+            double end,
+            double receivedBytes,
+            double requiredBytes,
+            double scoreCount) {}
+
+    /** The sums over the processes of one role. */
+    public record ResourceSample(
+            int second, String role, long residentMegabytes, long threadCount, long fileDescriptorCount) {}
+
+    public double getCounter(String series) {
+        return counters.getOrDefault(series, 0.0);
+    }
+}

@@ -1,0 +1,13 @@
+package io.trimfan.bench.report;
+
+import io.trimfan.bench.history.Trial;
+import io.trimfan.bench.monitor.Measurements;
+import java.util.List;
+
+/**
+ * Everything known about a trial apart from its responses.
+ *
+ * @param featureStore the kind of store, for the reader of the report
+ * @param errors the events that could not be carried out, which fail the run
+ */
+public record Observation(Trial trial, String featureStore, Measurements measurements, List<String> errors) {}

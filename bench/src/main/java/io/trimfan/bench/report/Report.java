@@ -1,0 +1,103 @@
+package io.trimfan.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.trimfan.bench.monitor.Measurements.ResourceSample;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.DoubleStream;
+
+/**
+ * The result of a benchmark. docs/benchmarks.md defines every field. Counts of wrong answers include the warm-up; all
+ * other figures leave it out.
+ *
+ * @param violations one sentence per broken promise
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Report(
+        String workload,
+        String featureStore,
+        boolean passed,
+        List<String> violations,
+        long requestCount,
+        double completeFraction,
+        double floorCompleteFraction,
+        long checkedScoreCount,
+        long wrongScoreCount,
+        long silentPartialCount,
+        long staleRowCount,
+        long wrongVersionCount,
+        long unjustifiedUnscoredCount,
+        long lateResponseCount,
+        long refusedCount,
+        long failedCount,
+        long signatureRejectionCount,
+        double rollbackSecondsMax,
+        Latency latencyMs,
+        double worstSecondP99Ms,
+        Latency refusalLatencyMs,
+        Latency sendDelayMs,
+        ByteCounts bytes,
+        Map<String, Double> cpuMsPerRequest,
+        Map<String, Long> failureStatuses,
+        Map<String, Long> missingReasons,
+        Map<String, Long> unscoredReasons,
+        Map<String, Long> rootCounters,
+        Map<String, Stage> rootStagesMs,
+        List<Marker> events,
+        List<Second> timeline,
+        List<ResourceSample> resources) {
+
+    /** Exact nearest-rank percentiles, which are 0 if there are no values. */
+    public record Latency(double p50, double p99, double p999, double max) {
+        static Latency of(DoubleStream values) {
+            double[] sorted = values.sorted().toArray();
+            return new Latency(
+                    getQuantile(sorted, 0.5),
+                    getQuantile(sorted, 0.99),
+                    getQuantile(sorted, 0.999),
+                    getQuantile(sorted, 1));
+        }
+
+        private static double getQuantile(double[] sorted, double quantile) {
+            return sorted.length == 0 ? 0 : roundFigure(sorted[(int) Math.ceil(quantile * sorted.length) - 1]);
+        }
+    }
+
+    /**
+     * Bytes to all partitions, per answered request.
+     *
+     * @param steadyLeafCount the number of leaves over which {@code worstLeafRatio} is the maximum
+     */
+    public record ByteCounts(
+            long unionPerRequest,
+            long requiredPerRequest,
+            long sentPerRequest,
+            double worstLeafRatio,
+            int steadyLeafCount) {}
+
+    /** The duration of one stage in the roots. Percentiles are interpolated within the roots' histogram buckets. */
+    public record Stage(double mean, double p50, double p99) {}
+
+    /** An event as it happened, in seconds after the warm-up. */
+    public record Marker(double startSecond, double endSecond, String description) {}
+
+    /** The requests scheduled in one second. */
+    public record Second(
+            int second,
+            long requestCount,
+            long completeCount,
+            long refusedCount,
+            double p50Ms,
+            double p99Ms,
+            long requiredBytes,
+            long sentBytes) {}
+
+    /** Returns the number of incorrect answers of all kinds. */
+    public long countWrongAnswers() {
+        return wrongScoreCount + silentPartialCount + staleRowCount + wrongVersionCount + unjustifiedUnscoredCount;
+    }
+
+    static double roundFigure(double value) {
+        return Math.round(value * 1000) / 1000.0;
+    }
+}

@@ -1,0 +1,257 @@
+package io.trimfan.bench.report;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.trimfan.bench.check.Outcome;
+import io.trimfan.bench.check.Outcome.Kind;
+import io.trimfan.bench.check.Tally;
+import io.trimfan.bench.check.Violation;
+import io.trimfan.bench.history.Interval;
+import io.trimfan.bench.history.RolloutStep;
+import io.trimfan.bench.history.Trial;
+import io.trimfan.bench.monitor.ClusterMonitor;
+import io.trimfan.bench.monitor.Measurements;
+import io.trimfan.bench.workload.Event;
+import io.trimfan.bench.workload.Traffic;
+import io.trimfan.launcher.NodeRole;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Computes a trial's figures, and decides whether it kept the promises. */
+public final class ReportBuilder {
+    public static final double COMPLETENESS_FLOOR = 0.999;
+
+    private static final double MAX_LEAF_BYTE_RATIO = 1.1;
+    private static final double RECOVERY_SECONDS = 2;
+
+    private final Observation observation;
+    private final Trial trial;
+    private final Measurements measurements;
+    private final Tally tally;
+    private final List<Outcome> outcomes;
+    private final List<String> violations = new ArrayList<>();
+
+    private ReportBuilder(Observation observation, Tally tally) {
+        this.observation = observation;
+        this.trial = observation.trial();
+        this.measurements = observation.measurements();
+        this.tally = tally;
+        outcomes = tally.outcomes().stream()
+                .filter(outcome -> outcome.scheduledAt() >= 0)
+                .toList();
+    }
+
+    /** {@code trimming} is false if the roots were told to send everything, which waives the limit on bytes. */
+    public static Report buildReport(Observation observation, Tally tally, boolean trimming) {
+        return new ReportBuilder(observation, tally).build(trimming);
+    }
+
+    private Report build(boolean trimming) {
+        violations.addAll(tally.describeViolations());
+        violations.addAll(observation.errors());
+        double floorCompleteFraction = checkCompleteness();
+        double rollbackSeconds = checkRollbacks();
+        Report.ByteCounts bytes = checkLeaves(trimming);
+        List<Report.Second> timeline = buildTimeline();
+        return new Report(
+                trial.workload().name(),
+                observation.featureStore(),
+                violations.isEmpty(),
+                violations,
+                outcomes.size(),
+                computeCompleteFraction(outcomes),
+                floorCompleteFraction,
+                tally.scoreCountByLeaf().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum(),
+                tally.countViolations(Violation.WRONG_SCORE),
+                tally.countViolations(Violation.SILENT_PARTIAL),
+                tally.countViolations(Violation.STALE_ROW),
+                tally.countViolations(Violation.WRONG_VERSION),
+                tally.countViolations(Violation.UNJUSTIFIED_UNSCORED),
+                countOutcomes(outcomes, Kind.LATE) + countOutcomes(outcomes, Kind.TIMED_OUT),
+                countOutcomes(outcomes, Kind.REFUSED),
+                countOutcomes(outcomes, Kind.FAILED),
+                RootFigures.countSignatureRejections(measurements),
+                rollbackSeconds,
+                computeLatency(outcomes),
+                timeline.stream().mapToDouble(Report.Second::p99Ms).max().orElse(0),
+                Report.Latency.of(outcomes.stream()
+                        .filter(outcome -> outcome.kind() == Kind.REFUSED)
+                        .mapToDouble(Outcome::latencyMillis)),
+                Report.Latency.of(outcomes.stream().mapToDouble(Outcome::sendDelayMillis)),
+                bytes,
+                computeCpuMillis(),
+                tally.failureStatuses(),
+                tally.missingReasons(),
+                tally.unscoredReasons(),
+                RootFigures.extractCounters(measurements),
+                RootFigures.extractStages(measurements),
+                listMarkers(),
+                timeline,
+                measurements.resources());
+    }
+
+    private double checkCompleteness() {
+        List<Interval> exclusions = addOverloadAndRecovery(trial.outages());
+        double deadlineSeconds = trial.workload().traffic().deadlineMillis() / 1000.0;
+        List<Outcome> counted = outcomes.stream()
+                .filter(outcome -> {
+                    double sentAt = trial.origin() + outcome.scheduledAt();
+                    return exclusions.stream()
+                            .noneMatch(exclusion -> exclusion.overlaps(sentAt, sentAt + deadlineSeconds));
+                })
+                .toList();
+        double fraction = computeCompleteFraction(counted);
+        if (fraction < COMPLETENESS_FLOOR) {
+            violations.add("%d of %d requests outside overload and outages were complete, expected at least 99.9%%"
+                    .formatted(countOutcomes(counted, Kind.COMPLETE), counted.size()));
+        } else if (tally.scoreCountByLeaf().isEmpty()) {
+            violations.add("no response had a result to check");
+        }
+        return fraction;
+    }
+
+    private double checkRollbacks() {
+        double maxSeconds = 0;
+        for (RolloutStep step : trial.history().steps()) {
+            Interval command = step.lastAttempt();
+            if (step.rollback() && command.start() >= trial.origin()) {
+                double seconds = Math.max(
+                        command.end() - command.start(),
+                        tally.secondsByRollback().getOrDefault(command.description(), 0.0));
+                if (seconds > Trial.PROPAGATION_LIMIT_SECONDS) {
+                    violations.add("%s took %.1f s, expected at most 30".formatted(command.description(), seconds));
+                }
+                maxSeconds = Math.max(maxSeconds, seconds);
+            }
+        }
+        return Report.roundFigure(maxSeconds);
+    }
+
+    private Report.ByteCounts checkLeaves(boolean trimming) {
+        LeafAudit audit = new LeafAudit(observation, tally);
+        List<String> uncounted = audit.findLeavesWithUncountedScores();
+        if (!uncounted.isEmpty()) {
+            violations.add("responses have more scores from %s than those leaves counted".formatted(uncounted));
+        }
+        Map<String, Double> ratioByLeaf = audit.computeByteRatios(addOverloadAndRecovery(trial.faults()));
+        Map.Entry<String, Double> worst = ratioByLeaf.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .orElse(Map.entry("", 0.0));
+        if (trimming && worst.getValue() > MAX_LEAF_BYTE_RATIO) {
+            violations.add("leaf %s received %.3f times its required bytes in steady state, expected at most 1.1"
+                    .formatted(worst.getKey(), worst.getValue()));
+        }
+        return new Report.ByteCounts(
+                averageOverResponses(Outcome::unionBytes),
+                averageOverResponses(Outcome::requiredBytes),
+                Math.round(divideByResponseCount(measurements.getCounter(ClusterMonitor.LEAF_RECEIVED_BYTES))),
+                worst.getValue(),
+                ratioByLeaf.size());
+    }
+
+    private Map<String, Double> computeCpuMillis() {
+        // SQLite has no process: its CPU time is the roots'.
+        Map<String, Double> millisByRole = new TreeMap<>(Map.of(NodeRole.FEATURE_STORE.toString(), 0.0));
+        measurements
+                .cpuSecondsByRole()
+                .forEach((role, seconds) ->
+                        millisByRole.put(role, Report.roundFigure(divideByResponseCount(seconds * 1000))));
+        return millisByRole;
+    }
+
+    private List<Report.Second> buildTimeline() {
+        ListMultimap<Integer, Outcome> outcomesBySecond =
+                Multimaps.index(outcomes, outcome -> (int) outcome.scheduledAt());
+        List<Report.Second> timeline = new ArrayList<>();
+        for (int second = 0; second < trial.workload().traffic().getDurationSeconds(); second++) {
+            List<Outcome> scheduled = outcomesBySecond.get(second);
+            Report.Latency latency = computeLatency(scheduled);
+            timeline.add(new Report.Second(
+                    second,
+                    scheduled.size(),
+                    countOutcomes(scheduled, Kind.COMPLETE),
+                    countOutcomes(scheduled, Kind.REFUSED),
+                    latency.p50(),
+                    latency.p99(),
+                    scheduled.stream().mapToLong(Outcome::requiredBytes).sum(),
+                    Math.round(measurements.sentBytesBySecond().getOrDefault(second, 0.0))));
+        }
+        return timeline;
+    }
+
+    private List<Report.Marker> listMarkers() {
+        List<Interval> intervals = listOverloadPhases();
+        intervals.addAll(trial.faults());
+        trial.history().steps().forEach(step -> intervals.add(step.lastAttempt()));
+        for (Event event : trial.workload().events()) {
+            if (event instanceof Event.ShiftPopularity(double atSeconds)) {
+                intervals.add(new Interval("shift popularity", trial.origin() + atSeconds, trial.origin() + atSeconds));
+            }
+        }
+        return intervals.stream()
+                .filter(interval -> interval.start() >= measurements.start())
+                .sorted(Comparator.comparingDouble(Interval::start))
+                .map(interval -> new Report.Marker(
+                        Report.roundFigure(interval.start() - trial.origin()),
+                        Report.roundFigure(interval.end() - trial.origin()),
+                        interval.description()))
+                .toList();
+    }
+
+    private List<Interval> addOverloadAndRecovery(List<Interval> intervals) {
+        return Stream.concat(intervals.stream(), listOverloadPhases().stream())
+                .map(interval -> interval.extendBy(RECOVERY_SECONDS))
+                .toList();
+    }
+
+    private List<Interval> listOverloadPhases() {
+        List<Interval> intervals = new ArrayList<>();
+        double start = trial.origin();
+        for (Traffic.Phase phase : trial.workload().traffic().phases()) {
+            if (phase.overload()) {
+                intervals.add(new Interval("overload", start, start + phase.durationSeconds()));
+            }
+            start += phase.durationSeconds();
+        }
+        return intervals;
+    }
+
+    private long averageOverResponses(ToLongFunction<Outcome> value) {
+        return Math.round(outcomes.stream()
+                .filter(outcome -> outcome.kind().hasResponse())
+                .mapToLong(value)
+                .average()
+                .orElse(0));
+    }
+
+    /** Divides one of the monitor's totals by the responses in the period that it covers. */
+    private double divideByResponseCount(double total) {
+        long responseCount = tally.outcomes().stream()
+                .filter(outcome ->
+                        outcome.kind().hasResponse() && trial.origin() + outcome.scheduledAt() >= measurements.start())
+                .count();
+        return responseCount == 0 ? 0 : total / responseCount;
+    }
+
+    // Refusals and connection failures are quick, and would improve the percentiles.
+    private static Report.Latency computeLatency(List<Outcome> outcomes) {
+        return Report.Latency.of(outcomes.stream()
+                .filter(outcome -> outcome.kind() != Kind.REFUSED && outcome.kind() != Kind.FAILED)
+                .mapToDouble(Outcome::latencyMillis));
+    }
+
+    private static double computeCompleteFraction(List<Outcome> outcomes) {
+        return outcomes.isEmpty() ? 1 : (double) countOutcomes(outcomes, Kind.COMPLETE) / outcomes.size();
+    }
+
+    private static long countOutcomes(List<Outcome> outcomes, Kind kind) {
+        return outcomes.stream().filter(outcome -> outcome.kind() == kind).count();
+    }
+}

@@ -1,0 +1,95 @@
+package io.trimfan.bench.report;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Joiner;
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** The few lines of a report that a terminal shows. The violations are left to the caller, as errors. */
+public final class ReportSummary {
+    private ReportSummary() {}
+
+    public static String format(Report report) {
+        StringBuilder text = new StringBuilder();
+        describeFigures(report).forEach((label, value) -> text.append(formatText("%-13s %s%n", label, value)));
+
+        return text.append(report.passed() ? "PASSED" : "FAILED").toString();
+    }
+
+    /** Returns a line of text per label. */
+    static Map<String, String> describeFigures(Report report) {
+        Map<String, String> lines = new LinkedHashMap<>();
+        lines.put("workload", formatText("%s, on %s", report.workload(), report.featureStore()));
+        String floor = report.floorCompleteFraction() == report.completeFraction()
+                ? ""
+                : formatText(" (%.3f%% outside overload and outages)", report.floorCompleteFraction() * 100);
+        lines.put(
+                "requests",
+                formatText(
+                        "%,d: %.3f%% complete%s, %,d late, %,d refused, %,d failed",
+                        report.requestCount(),
+                        report.completeFraction() * 100,
+                        floor,
+                        report.lateResponseCount(),
+                        report.refusedCount(),
+                        report.failedCount()));
+        lines.put(
+                "checked",
+                formatText(
+                        "%,d scores: %,d wrong, %,d silent partial responses, %,d stale rows",
+                        report.checkedScoreCount(),
+                        report.wrongScoreCount(),
+                        report.silentPartialCount(),
+                        report.staleRowCount()));
+        Report.Latency latency = report.latencyMs();
+        lines.put(
+                "latency",
+                formatText(
+                        "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms; worst second's p99 %.1f ms",
+                        latency.p50(), latency.p99(), latency.p999(), latency.max(), report.worstSecondP99Ms()));
+        Report.ByteCounts bytes = report.bytes();
+        lines.put(
+                "bytes/request",
+                formatText(
+                        "%s sent, %s required, %s untrimmed; %s",
+                        formatBytes(bytes.sentPerRequest()),
+                        formatBytes(bytes.requiredPerRequest()),
+                        formatBytes(bytes.unionPerRequest()),
+                        bytes.steadyLeafCount() == 0
+                                ? "no leaf had a steady state with 1 kB per request"
+                                : formatText("worst leaf %.3fx", bytes.worstLeafRatio())));
+        lines.put(
+                "CPU/request",
+                report.cpuMsPerRequest().entrySet().stream()
+                        .map(cpu -> formatText("%s %.2f ms", cpu.getKey().replace('_', ' '), cpu.getValue()))
+                        .collect(joining(", ")));
+        lines.put(
+                "retries",
+                formatText(
+                        "%,d hedges, %,d failovers, %,d signature rejections",
+                        report.rootCounters().getOrDefault("hedges", 0L),
+                        report.rootCounters().getOrDefault("failovers", 0L),
+                        report.signatureRejectionCount()));
+        if (!report.missingReasons().isEmpty()) {
+            lines.put(
+                    "missing",
+                    Joiner.on(", ").withKeyValueSeparator(' ').join(report.missingReasons()) + " (with the warm-up)");
+        }
+        if (report.rollbackSecondsMax() > 0) {
+            lines.put("rollback", formatText("%.2f s at most", report.rollbackSecondsMax()));
+        }
+        return lines;
+    }
+
+    private static String formatBytes(long byteCount) {
+        return byteCount < 1_000_000 ? formatText("%.1f kB", byteCount / 1e3) : formatText("%.2f MB", byteCount / 1e6);
+    }
+
+    @FormatMethod
+    static String formatText(String format, Object... arguments) {
+        return String.format(Locale.ROOT, format, arguments);
+    }
+}

@@ -1,0 +1,69 @@
+package io.trimfan.bench.run;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.trimfan.bench.fault.FaultInjector;
+import io.trimfan.bench.history.History;
+import io.trimfan.bench.report.Report;
+import io.trimfan.bench.workload.Workload;
+import io.trimfan.launcher.ClusterSpec;
+import io.trimfan.launcher.NodeRole;
+import io.trimfan.launcher.StoreSpec;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Starts a workload's cluster on this machine, runs trials on it, and stops it. */
+public final class BenchRunner {
+    private BenchRunner() {}
+
+    public static Report runWorkload(Workload workload, RunOptions options) {
+        return runTrials(workload, options, trials -> trials.apply(workload));
+    }
+
+    /** Gives {@code experiment} a function that runs any schedule of {@code workload} on one prepared cluster. */
+    public static <T> T runTrials(
+            Workload workload, RunOptions options, Function<Function<Workload, Report>, T> experiment) {
+        Consumer<String> progress = options.progressListener();
+        progress.accept("Starting the cluster: roots=%d, leaves=%d"
+                .formatted(workload.rootCount(), workload.partitionCount() * workload.replicaCount()));
+        // The driver warms up while the cluster starts.
+        CompletableFuture<TrialRunner> runner = CompletableFuture.supplyAsync(
+                () -> new TrialRunner(workload, progress), Thread.ofPlatform().daemon()::start);
+        try (TemporaryDirectory temporary = new TemporaryDirectory();
+                FaultInjector injector = FaultInjector.start(
+                        workload,
+                        createSpec(workload, options, requireNonNullElse(options.directory(), temporary.getPath())));
+                Coordinator coordinator =
+                        new Coordinator(workload, injector.getCluster().getClusterFile(), History.EMPTY, injector)) {
+            progress.accept("Loading %,d rows and %d models"
+                    .formatted(
+                            (long) workload.userCount() + workload.candidateCount(),
+                            workload.models().size()));
+            coordinator.prepareCluster();
+            injector.beginRun();
+            T result = experiment.apply(schedule -> runner.join().runTrial(schedule, coordinator, options.trimming()));
+            if (options.keepRunning()) {
+                injector.getCluster().detach();
+            }
+            return result;
+        } finally {
+            runner.thenAccept(TrialRunner::close).join();
+        }
+    }
+
+    private static ClusterSpec createSpec(Workload workload, RunOptions options, Path directory) {
+        ClusterSpec.Builder spec = ClusterSpec.builder(directory, workload.partitionCount())
+                .replicaCount(workload.replicaCount())
+                .rootCount(workload.rootCount())
+                .cacheMegabytes(workload.rootCacheMegabytes())
+                .featureStore(StoreSpec.Valkey.isInstalled() ? new StoreSpec.Valkey(1) : new StoreSpec.Sqlite())
+                .detached(options.keepRunning());
+        if (!options.trimming()) {
+            spec.addArguments(NodeRole.ROOT, "--trimming", "off");
+        }
+        options.clusterCustomizer().accept(spec);
+        return spec.build();
+    }
+}

@@ -1,0 +1,200 @@
+package io.trimfan.bench.run;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.trimfan.bench.driver.DrivePlan;
+import io.trimfan.bench.fault.FaultInjector;
+import io.trimfan.bench.fault.FaultInterval;
+import io.trimfan.bench.generator.Dataset;
+import io.trimfan.bench.generator.GeneratedFeature;
+import io.trimfan.bench.generator.RequestGenerator;
+import io.trimfan.bench.history.BenchClock;
+import io.trimfan.bench.history.History;
+import io.trimfan.bench.history.Interval;
+import io.trimfan.bench.history.Trial;
+import io.trimfan.bench.monitor.ClusterMonitor;
+import io.trimfan.bench.monitor.LocalProcess;
+import io.trimfan.bench.monitor.Measurements;
+import io.trimfan.bench.monitor.MetricsEndpoint;
+import io.trimfan.bench.report.Observation;
+import io.trimfan.bench.workload.Event;
+import io.trimfan.bench.workload.Workload;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.launcher.ClusterFile;
+import io.trimfan.launcher.LocalCluster;
+import io.trimfan.launcher.Node;
+import io.trimfan.launcher.NodeRole;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.CatalogAdmin;
+import io.trimfan.registry.admin.RegisteredLeaf;
+import io.trimfan.registry.admin.TopologyAdmin;
+import io.trimfan.store.FeatureStore;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does everything to a running cluster but send requests: it loads the data, deploys the models, and during a trial
+ * runs the updates, the events and the monitor. A benchmark has one coordinator, however many drivers it has.
+ */
+public final class Coordinator implements AutoCloseable {
+    private static final Executor THREAD_PER_TASK =
+            task -> Thread.ofPlatform().name("coordinator").daemon().start(task);
+    private static final double START_DELAY_SECONDS = 0.5;
+
+    private final Dataset dataset;
+    private final ClusterFile cluster;
+    private final @Nullable FaultInjector injector;
+    private final RegistryClient registry;
+    private final FeatureStore store;
+    private final HttpClient httpClient;
+    private final FeatureWriter featureWriter;
+    private final RolloutRunner rollouts;
+    private int trialCount;
+
+    /**
+     * Connects to the cluster.
+     *
+     * @param history what earlier coordinators did, or {@link History#EMPTY} before {@link #prepareCluster}
+     * @param injector null unless the benchmark started the cluster
+     */
+    public Coordinator(Workload workload, ClusterFile cluster, History history, @Nullable FaultInjector injector) {
+        this.cluster = cluster;
+        this.injector = injector;
+        trialCount = history.trialCount();
+        dataset = new Dataset(workload);
+        registry = RegistryClient.connect(cluster.registry(), cluster.loadCredentials());
+        store = FeatureStore.open(cluster.featureStore());
+        httpClient = cluster.createHttpClient();
+        featureWriter = new FeatureWriter(dataset, store, history.writes());
+        rollouts = new RolloutRunner(dataset, registry, featureWriter, history);
+    }
+
+    /** Creates the catalog and the partitions, loads all rows, and returns once the leaves serve their models. */
+    public void prepareCluster() {
+        Workload workload = dataset.getWorkload();
+        new CatalogAdmin(registry).applyCatalog(GeneratedFeature.toCatalog(dataset.getFeatures()));
+        new TopologyAdmin(registry)
+                .addPartitions(IntStream.range(0, workload.partitionCount())
+                        .mapToObj(Workload::getPartitionName)
+                        .toList());
+        rollouts.deployInitialVersions();
+        featureWriter.loadRows(Scope.USER, workload.userCount());
+        featureWriter.loadRows(Scope.CANDIDATE, workload.candidateCount());
+        rollouts.restoreInitialVersions();
+    }
+
+    public History getHistory() {
+        return new History(featureWriter.awaitWrites(), rollouts.getVersions(), rollouts.getSteps(), trialCount);
+    }
+
+    /** Returns the first driver's plan for a new trial, whose requests differ from those of all earlier trials. */
+    public DrivePlan planTrial(Workload schedule, int driverCount) {
+        return new DrivePlan(schedule, trialCount++, 0, driverCount);
+    }
+
+    ClusterFile getCluster() {
+        return cluster;
+    }
+
+    /**
+     * Runs one trial.
+     *
+     * @param trafficSender takes the time at which the warm-up ends, and returns after the last response
+     */
+    Observation runTrial(DrivePlan plan, long driverPid, DoubleConsumer trafficSender) {
+        Workload workload = plan.workload();
+        if (injector == null && workload.events().stream().anyMatch(Event.Fault.class::isInstance)) {
+            throw invalidArgument("workload '%s' has fault events, which only 'bench run' can inject", workload.name());
+        }
+        rollouts.restoreInitialVersions();
+        RequestGenerator generator = new RequestGenerator(workload);
+        ClusterMonitor monitor = new ClusterMonitor(httpClient, listEndpoints(), listProcesses(driverPid));
+        EventRunner eventRunner =
+                new EventRunner(rollouts, fault -> requireNonNull(injector).injectFault(fault));
+
+        double origin = BenchClock.getSeconds()
+                + START_DELAY_SECONDS
+                + workload.traffic().warmupSeconds();
+        var sampling = monitor.startSampling(origin, workload.traffic().getDurationSeconds());
+        var updates =
+                CompletableFuture.runAsync(() -> featureWriter.runUpdates(plan, generator, origin), THREAD_PER_TASK);
+        var events = CompletableFuture.supplyAsync(() -> eventRunner.runEvents(workload, origin), THREAD_PER_TASK);
+        trafficSender.accept(origin);
+        sampling.join();
+        Measurements measurements = monitor.finishSampling();
+        updates.join();
+
+        List<String> errors = new ArrayList<>(events.join());
+        List<Interval> faults = List.of();
+        List<Interval> outages = List.of();
+        if (injector != null) {
+            errors.addAll(injector.getRecoveryErrors());
+            faults = toIntervals(injector.getFaults());
+            outages = toIntervals(injector.getOutages());
+        }
+        return new Observation(
+                new Trial(workload, origin, getHistory(), faults, outages), describeStore(), measurements, errors);
+    }
+
+    private List<MetricsEndpoint> listEndpoints() {
+        String rootScheme = cluster.loadCredentials().getTls() == null ? "http" : "https";
+        List<MetricsEndpoint> endpoints = new ArrayList<>();
+        for (String root : cluster.roots()) {
+            endpoints.add(new MetricsEndpoint(root, null, URI.create(rootScheme + "://" + root + "/metrics")));
+        }
+        for (RegisteredLeaf leaf : new TopologyAdmin(registry).listLeaves()) {
+            LeafRecord record = leaf.record();
+            if (record != null) {
+                URI uri = URI.create("http://" + record.adminAddress() + "/metrics");
+                endpoints.add(new MetricsEndpoint(record.leafId(), record.partition(), uri));
+            }
+        }
+        return endpoints;
+    }
+
+    private List<LocalProcess> listProcesses(long driverPid) {
+        List<LocalProcess> processes = new ArrayList<>();
+        processes.add(LocalProcess.of("driver", driverPid));
+        processes.add(LocalProcess.of("coordinator", ProcessHandle.current().pid()));
+        if (injector != null) {
+            LocalCluster local = injector.getCluster();
+            for (Node node : local.getNodes()) {
+                processes.add(new LocalProcess(node.role().toString(), () -> local.findPid(node.id())));
+            }
+        }
+        return processes;
+    }
+
+    private String describeStore() {
+        if (cluster.featureStore().startsWith("sqlite:")) {
+            return "SQLite";
+        }
+        int shardCount = injector == null
+                ? 0
+                : injector.getCluster().getNodes(NodeRole.FEATURE_STORE).size();
+        return shardCount > 1 ? "Valkey or Redis (%d shards)".formatted(shardCount) : "Valkey or Redis";
+    }
+
+    private static List<Interval> toIntervals(List<FaultInterval> faults) {
+        return faults.stream()
+                .map(fault -> new Interval(
+                        fault.description(), BenchClock.toSeconds(fault.start()), BenchClock.toSeconds(fault.end())))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+        store.close();
+        registry.close();
+    }
+}

@@ -1,0 +1,149 @@
+package io.trimfan.bench.run;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.trimfan.bench.history.Trial;
+import io.trimfan.bench.report.Report;
+import io.trimfan.bench.report.ReportBuilder;
+import io.trimfan.bench.workload.Event;
+import io.trimfan.bench.workload.Traffic;
+import io.trimfan.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Finds the highest rate at which 99.9% of responses are complete inside the deadline. Short probes bracket and bisect
+ * the rate; only a long confirmation counts as the result, and each one that fails lowers the rate.
+ */
+public final class GoodputSearch {
+    public static final int CONFIRMATION_REQUEST_COUNT = 60_000;
+
+    private static final double GROWTH_FACTOR = 1.6;
+    private static final double RESOLUTION = 1.04;
+    private static final double MIN_RATE = 1;
+    private static final double PROBE_SECONDS = 8;
+    private static final double REWARM_SECONDS = 2;
+    // One stall fails a short probe at a rate that a long run would pass, so such a probe is repeated once.
+    private static final double MARGINAL_COMPLETE_FRACTION = 0.97;
+
+    /** One probe or confirmation. */
+    public record Step(boolean confirmation, double rate, long requestCount, double completeFraction, double p99Ms) {}
+
+    /**
+     * The search's outcome.
+     *
+     * @param goodput in requests per second; 0 if no rate was confirmed or an answer was wrong
+     * @param report of the last trial
+     */
+    public record Result(
+            double goodput,
+            List<Step> goodputSteps,
+            @JsonUnwrapped Report report) {}
+
+    private final Workload workload;
+    private final int confirmationRequestCount;
+    private final Function<Workload, Report> trials;
+    private final Consumer<String> progressListener;
+    private final List<Step> steps = new ArrayList<>();
+
+    /** Every trial has the workload's feature updates and rollouts, the latter scaled to its duration. */
+    public GoodputSearch(
+            Workload workload,
+            int confirmationRequestCount,
+            Function<Workload, Report> trials,
+            Consumer<String> progressListener) {
+        this.workload = selectRepeatableEvents(workload);
+        this.confirmationRequestCount = confirmationRequestCount;
+        this.trials = trials;
+        this.progressListener = progressListener;
+    }
+
+    /** Keeps only the rollouts, and those without backfills, which would enlarge the rows with every trial. */
+    public static Workload selectRepeatableEvents(Workload workload) {
+        List<Event> events = workload.events().stream()
+                .filter(Event.Rollout.class::isInstance)
+                .map(event -> event instanceof Event.Canary canary
+                        ? new Event.Canary(
+                                canary.atSeconds(),
+                                canary.model(),
+                                canary.percent(),
+                                canary.addedFeatureCount(),
+                                canary.removedFeatureCount(),
+                                false)
+                        : event)
+                .toList();
+        return workload.withSchedule(workload.traffic(), events);
+    }
+
+    /** Searches from the rate of the workload's first phase. */
+    public Result findGoodput() {
+        double passingRate = 0;
+        double failingRate = Double.POSITIVE_INFINITY;
+        double rate = Math.max(MIN_RATE, workload.traffic().phases().getFirst().requestsPerSecond());
+        while (failingRate > passingRate * RESOLUTION) {
+            Report report = runProbe(rate);
+            if (report.countWrongAnswers() > 0 || rate < MIN_RATE) {
+                return new Result(0, steps, report);
+            }
+            if (isComplete(report)) {
+                passingRate = rate;
+            } else {
+                failingRate = rate;
+            }
+            rate = passingRate == 0
+                    ? rate / GROWTH_FACTOR
+                    : Math.min(passingRate * GROWTH_FACTOR, Math.sqrt(passingRate * failingRate));
+        }
+        return confirmRate(passingRate);
+    }
+
+    private Report runProbe(double rate) {
+        Report report = runTrial(false, rate, PROBE_SECONDS);
+        boolean isMarginal = !isComplete(report) && report.completeFraction() >= MARGINAL_COMPLETE_FRACTION;
+        return isMarginal && report.countWrongAnswers() == 0 ? runTrial(false, rate, PROBE_SECONDS) : report;
+    }
+
+    private Result confirmRate(double initialRate) {
+        // Five standard deviations above the count, so that Poisson arrivals reach it.
+        double expectedCount = confirmationRequestCount + 5 * Math.sqrt(confirmationRequestCount);
+        double rate = initialRate;
+        for (int failureCount = 1; ; failureCount++) {
+            // At least one lifetime of a cached row, so that the store's steady load is included.
+            Report report = runTrial(true, rate, Math.max(expectedCount / rate, Trial.PROPAGATION_LIMIT_SECONDS));
+            if (report.countWrongAnswers() > 0 || rate < MIN_RATE) {
+                return new Result(0, steps, report);
+            }
+            if (isComplete(report) && report.requestCount() >= confirmationRequestCount) {
+                return new Result(Math.floor(rate * 10) / 10, steps, report);
+            }
+            rate /= Math.pow(RESOLUTION, failureCount);
+        }
+    }
+
+    private Report runTrial(boolean confirmation, double rate, double seconds) {
+        Traffic traffic = workload.traffic();
+        double warmupSeconds = steps.isEmpty() ? traffic.warmupSeconds() : REWARM_SECONDS;
+        List<Event> events = workload.scaleTime(seconds / Math.max(traffic.getDurationSeconds(), 1))
+                .events();
+        Report report = trials.apply(workload.withSchedule(
+                traffic.withPhases(warmupSeconds, List.of(new Traffic.Phase(seconds, rate, false))), events));
+        steps.add(new Step(
+                confirmation,
+                rate,
+                report.requestCount(),
+                report.completeFraction(),
+                report.latencyMs().p99()));
+        progressListener.accept("%s at %,.0f requests/s: %.3f%% complete, p99 %.1f ms"
+                .formatted(
+                        confirmation ? "Confirmation" : "Probe",
+                        rate,
+                        report.completeFraction() * 100,
+                        report.latencyMs().p99()));
+        return report;
+    }
+
+    private static boolean isComplete(Report report) {
+        return report.completeFraction() >= ReportBuilder.COMPLETENESS_FLOOR;
+    }
+}

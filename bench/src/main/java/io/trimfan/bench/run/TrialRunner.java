@@ -1,0 +1,84 @@
+package io.trimfan.bench.run;
+
+import io.trimfan.bench.check.Checker;
+import io.trimfan.bench.check.Tally;
+import io.trimfan.bench.driver.DrivePlan;
+import io.trimfan.bench.driver.DriverProcess;
+import io.trimfan.bench.history.Trial;
+import io.trimfan.bench.report.Observation;
+import io.trimfan.bench.report.Report;
+import io.trimfan.bench.workload.Traffic;
+import io.trimfan.bench.workload.Workload;
+import io.trimfan.launcher.ClusterFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs and checks trials with this machine's driver. */
+public final class TrialRunner implements AutoCloseable {
+    private final DriverProcess driver;
+    private final TemporaryDirectory directory = new TemporaryDirectory();
+    private final Path logFile = directory.getPath().resolve("exchanges.log");
+    private final Consumer<String> progressListener;
+
+    /** Starts the driver, and returns once it has warmed up. */
+    public TrialRunner(Workload workload, Consumer<String> progressListener) {
+        this.progressListener = progressListener;
+        driver = new DriverProcess(workload);
+    }
+
+    /** Runs a trial as the only driver. */
+    public Report runTrial(Workload schedule, Coordinator coordinator, boolean trimming) {
+        DriverResult result = leadTrial(coordinator.planTrial(schedule, 1), coordinator, null);
+        return DriverResult.mergeResults(List.of(result), trimming);
+    }
+
+    /** Runs a trial as the first driver of {@code group}. */
+    public DriverResult leadTrial(DrivePlan plan, Coordinator coordinator, @Nullable DriverGroup group) {
+        driver.prepareTrial(plan, coordinator.getCluster(), logFile);
+        if (group != null) {
+            progressListener.accept("Waiting for %d more drivers".formatted(plan.driverCount() - 1));
+            group.waitForDrivers();
+        }
+        Observation observation = coordinator.runTrial(plan, driver.getPid(), origin -> {
+            if (group != null) {
+                group.publishOrigin(origin);
+            }
+            sendTraffic(plan, origin);
+            if (group != null) {
+                group.waitForDrivers();
+            }
+        });
+        if (group != null) {
+            group.publishTrial(observation.trial());
+        }
+        return DriverResult.of(plan, observation.trial(), checkLog(observation.trial()), observation);
+    }
+
+    /** Runs the trial of the driver at the other end of {@code leader}. */
+    public DriverResult followTrial(DrivePlan plan, ClusterFile cluster, DriverGroupClient leader) {
+        driver.prepareTrial(plan, cluster, logFile);
+        sendTraffic(plan, leader.awaitOrigin());
+        Trial trial = leader.awaitTrial();
+        return DriverResult.of(plan, trial, checkLog(trial), null);
+    }
+
+    private void sendTraffic(DrivePlan plan, double origin) {
+        Traffic traffic = plan.workload().traffic();
+        progressListener.accept("Sending traffic for %.0f s after a warm-up of %.0f s"
+                .formatted(traffic.getDurationSeconds(), traffic.warmupSeconds()));
+        driver.sendTraffic(origin);
+    }
+
+    private Tally checkLog(Trial trial) {
+        progressListener.accept("Checking every response");
+        return new Checker(trial).checkLog(logFile);
+    }
+
+    @Override
+    public void close() {
+        driver.close();
+        directory.close();
+    }
+}

@@ -1,0 +1,16 @@
+package io.trimfan.cli.bench;
+
+import picocli.CommandLine.Command;
+
+/** {@code trimfan bench}. */
+@Command(
+        name = "bench",
+        description = "Run a workload, and check every response.",
+        subcommands = {
+            RunCommand.class,
+            GoodputCommand.class,
+            PrepareCommand.class,
+            DriveCommand.class,
+            MergeCommand.class
+        })
+public final class BenchCommand {}
