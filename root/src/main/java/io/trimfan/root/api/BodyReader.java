@@ -1,5 +1,7 @@
 package io.trimfan.root.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
@@ -13,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 
@@ -24,28 +27,48 @@ final class BodyReader implements Subscriber<HttpObject> {
     private final CompletableFuture<byte[]> body = new CompletableFuture<>();
     private final List<HttpData> chunks = new ArrayList<>();
     private final HttpRequest request;
+    private final EventLoop eventLoop;
     private final Semaphore byteBudget;
+    private @Nullable Future<?> timeout;
     private int byteCount;
 
-    BodyReader(HttpRequest request, Semaphore byteBudget) {
+    BodyReader(HttpRequest request, EventLoop eventLoop, Semaphore byteBudget) {
         this.request = request;
+        this.eventLoop = eventLoop;
         this.byteBudget = byteBudget;
     }
 
-    CompletableFuture<byte[]> readBody(EventLoop eventLoop) {
+    /** Returns the body. After a failure, the rest of it is discarded. */
+    CompletableFuture<byte[]> readBody() {
         if (request.headers().contentLength() > ApiLimits.MAX_BODY_BYTES) {
-            return CompletableFuture.failedFuture(createTooLargeError());
+            failRead(createTooLargeError());
         }
-        Future<?> timeout = eventLoop.schedule(
-                () -> failRead(new TrimfanException(
-                        Code.DEADLINE_EXCEEDED,
-                        "the request body was incomplete after %d s, at %d bytes",
-                        ApiLimits.BODY_TIMEOUT.toSeconds(),
-                        byteCount)),
-                ApiLimits.BODY_TIMEOUT.toNanos(),
-                TimeUnit.NANOSECONDS);
+        consumeChunks();
+        return body;
+    }
+
+    /** Drops the body as it arrives. Unread bytes would use up the flow-control window of the whole connection. */
+    void discardBody() {
+        body.complete(new byte[0]);
+        consumeChunks();
+    }
+
+    private void consumeChunks() {
+        timeout = eventLoop.schedule(this::abortUpload, ApiLimits.BODY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
         request.subscribe(this, eventLoop, SubscriptionOption.WITH_POOLED_OBJECTS);
-        return body.whenComplete((_, _) -> timeout.cancel(false));
+    }
+
+    private void abortUpload() {
+        failRead(new TrimfanException(
+                Code.DEADLINE_EXCEEDED,
+                "the request body was incomplete after %d s, at %d bytes",
+                ApiLimits.BODY_TIMEOUT.toSeconds(),
+                byteCount));
+        request.abort();
+    }
+
+    private void cancelTimeout() {
+        requireNonNull(timeout).cancel(false);
     }
 
     /** Returns the body's bytes to the budget. They count until the call ends, since its decoded form is as large. */
@@ -82,6 +105,7 @@ final class BodyReader implements Subscriber<HttpObject> {
 
     @Override
     public void onComplete() {
+        cancelTimeout();
         if (body.isDone()) {
             return;
         }
@@ -97,6 +121,7 @@ final class BodyReader implements Subscriber<HttpObject> {
 
     @Override
     public void onError(Throwable cause) {
+        cancelTimeout();
         failRead(new TrimfanException(Code.INVALID_ARGUMENT, cause, "the request was aborted at %d bytes", byteCount));
     }
 

@@ -36,8 +36,8 @@ final class UnaryEndpoint implements HttpService {
             // BodyReader, the scoring deadline and the feature store enforce these two limits.
             .maxRequestLength(0)
             .requestTimeoutMillis(0)
-            // Some clients discard a refusal if its stream is reset while they are still uploading.
-            .closeHttp2StreamDelayMillis(ApiLimits.BODY_TIMEOUT.toMillis())
+            // Some clients lose a refusal if Armeria resets its stream during the upload, so only BodyReader aborts.
+            .requestAutoAbortDelayMillis(Long.MAX_VALUE)
             .build();
 
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 5, 10, 25, 50, 80, 120, 250, 1_000, 5_000)
@@ -83,18 +83,22 @@ final class UnaryEndpoint implements HttpService {
 
     @Override
     public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+        BodyReader reader = new BodyReader(request, context.eventLoop().withoutContext(), byteBudget);
         ApiError refusal = authorizer.findRefusal(request.headers(), method.role());
         return switch (refusal != null ? refusal : method.handler().admitCall(context, codec)) {
-            case ApiError error -> reportError(error);
-            case Admission.Admitted call -> HttpResponse.of(executeCall(context, request, call));
+            case ApiError error -> {
+                reader.discardBody();
+                yield reportError(error);
+            }
+            case Admission.Admitted call -> HttpResponse.of(executeCall(context, reader, call));
         };
     }
 
     private CompletableFuture<HttpResponse> executeCall(
-            ServiceRequestContext context, HttpRequest request, Admission.Admitted call) {
+            ServiceRequestContext context, BodyReader reader, Admission.Admitted call) {
         long startNanos = System.nanoTime();
-        BodyReader reader = new BodyReader(request, byteBudget);
-        return reader.readBody(context.eventLoop().withoutContext())
+
+        return reader.readBody()
                 .thenCompose(body -> body.length <= MAX_EVENT_LOOP_BODY_BYTES
                         ? call.bodyHandler().apply(body)
                         : CompletableFuture.completedFuture(body)
