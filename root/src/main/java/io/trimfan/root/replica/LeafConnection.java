@@ -56,6 +56,7 @@ public final class LeafConnection implements LinkListener {
     private @Nullable Announcement announcement;
     private @Nullable DesiredState leafState;
     private @Nullable Signature definedUnion;
+    private @Nullable Signature latestSignature;
     private boolean welcomed;
     private boolean established;
     private boolean pingPending;
@@ -203,6 +204,7 @@ public final class LeafConnection implements LinkListener {
             case ScoreReply reply -> handleReply(reply);
             case SignatureMismatch mismatch -> {
                 context.metrics().recordSignatureMismatch();
+                latestSignature = mismatch.requiredSignature();
                 removeRequest(mismatch.requestId()).listener.onSignatureMismatch(mismatch.requiredSignature());
             }
             case Rejection rejection -> {
@@ -246,10 +248,8 @@ public final class LeafConnection implements LinkListener {
     }
 
     private void replaceAnnouncement(@Nullable Announcement replacement) {
-        context.view()
-                .replaceSignature(
-                        announcement == null ? null : announcement.signature(),
-                        replacement == null ? null : replacement.signature());
+        latestSignature = replacement == null ? null : replacement.signature();
+        context.view().replaceSignature(announcement == null ? null : announcement.signature(), latestSignature);
         announcement = replacement;
         established = true;
     }
@@ -270,13 +270,12 @@ public final class LeafConnection implements LinkListener {
     private void handleReply(ScoreReply reply) {
         // Validated while still queued, so that closing the connection fails this request over too.
         PendingRequest request = getOldestRequest(reply.requestId());
-        Signature expected = request.signature;
-        if (!reply.signatureId().equals(expected.getId())
-                && announcement != null
-                && expected.containsAll(announcement.signature())) {
-            // The payload was untrimmed, so the announced version scored it.
-            expected = announcement.signature();
-        }
+        // An untrimmed payload is scored by whichever version the leaf last named.
+        Signature expected = reply.signatureId().equals(request.signature.getId())
+                        || latestSignature == null
+                        || !request.signature.containsAll(latestSignature)
+                ? request.signature
+                : latestSignature;
         if (reply.scores().length != request.rowCount || !reply.signatureId().equals(expected.getId())) {
             throw new ProtocolException(
                     "the reply has %d scores for signature %s, expected %d for %s",

@@ -28,6 +28,7 @@ public final class NettyConnector implements Connector {
     private static final int TCP_CONGESTION = 13;
 
     private final Bootstrap bootstrap;
+    private final @Nullable String congestionControl;
     private final @Nullable SslContext sslContext;
 
     /** {@code congestionControl} names a Linux TCP algorithm; null keeps the system's default. */
@@ -40,12 +41,7 @@ public final class NettyConnector implements Connector {
                 .channelFactory(channelFactory)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
-        if (congestionControl != null && Epoll.isAvailable()) {
-            byte[] name = congestionControl.getBytes(UTF_8);
-            bootstrap.option(
-                    new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length),
-                    ByteBuffer.wrap(name));
-        }
+        this.congestionControl = congestionControl;
     }
 
     @Override
@@ -70,6 +66,14 @@ public final class NettyConnector implements Connector {
         return bootstrap.clone().handler(new ChannelInitializer<Channel>() {
             @Override
             protected void initChannel(Channel channel) {
+                if (congestionControl != null && Epoll.isAvailable()) {
+                    ByteBuffer name = UTF_8.encode(congestionControl);
+                    channel.config()
+                            .setOption(
+                                    new RawUnixChannelOption(
+                                            "TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.remaining()),
+                                    name);
+                }
                 if (sslContext != null) {
                     channel.pipeline().addLast(sslContext.newHandler(Frame.ALLOCATOR, peer.getHost(), peer.getPort()));
                 }
