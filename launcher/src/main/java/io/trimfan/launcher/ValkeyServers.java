@@ -3,7 +3,6 @@ package io.trimfan.launcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
-import com.google.common.base.Suppliers;
 import com.google.common.net.PercentEscaper;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -16,28 +15,21 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Configures the Valkey or Redis servers of a local cluster so that an acknowledged write is on disk. */
 final class ValkeyServers {
     private static final int SLOT_COUNT = 16_384;
-    private static final Pattern VERSION_BEFORE_WAITAOF = Pattern.compile(" v=([1-6]|7\\.[01])\\.");
     private static final PercentEscaper QUERY_ESCAPER = new PercentEscaper("/-_.", false);
 
     private final ClusterLayout layout;
     private final ClusterSecrets secrets;
     private final List<Node> shards;
 
-    /** With WAITAOF, only writers wait for an fsync. With {@code appendfsync always}, readers do too. */
-    private final Supplier<Boolean> usesWaitAof;
-
     ValkeyServers(ClusterLayout layout) {
         this.layout = layout;
         this.secrets = layout.getSecrets();
         this.shards = layout.getNodes(NodeRole.FEATURE_STORE);
-        this.usesWaitAof = Suppliers.memoize(() -> !isSharded() && isWaitAofSupported());
     }
 
     static Optional<Path> findServerProgram() {
@@ -56,16 +48,15 @@ final class ValkeyServers {
                         "neither valkey-server nor redis-server is on PATH; install one, or use SQLite"));
     }
 
-    private static boolean isWaitAofSupported() {
-        String version =
-                Processes.runCommand(new ProcessBuilder(getServerProgram().toString(), "--version"));
-        return !VERSION_BEFORE_WAITAOF.matcher(version).find();
-    }
-
     String createUri(String clientId) {
         StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
-        if (usesWaitAof.get()) {
-            query.add("waitaof=true");
+        if (!isSharded()) {
+            // Writers sync the server's files themselves. With appendfsync always, readers would wait for each fsync.
+            Path directory = layout.getDirectory()
+                    .getDataDirectory(shards.getFirst().id())
+                    .resolve("appendonlydir");
+            query.add("aof_directory="
+                    + QUERY_ESCAPER.escape(directory.toAbsolutePath().toString()));
         }
         if (secrets.security() != Security.NONE) {
             query.add("password_file="
@@ -87,7 +78,7 @@ final class ValkeyServers {
                 .add("--dir", layout.getDirectory().getDataDirectory(shard.id()))
                 .add("--save", "")
                 .add("--appendonly", "yes")
-                .add("--appendfsync", usesWaitAof.get() ? "everysec" : "always")
+                .add("--appendfsync", isSharded() ? "always" : "no")
                 .add("--auto-aof-rewrite-min-size", "4gb");
         TlsFiles tls = secrets.findTlsFiles();
         if (tls == null) {

@@ -1,65 +1,75 @@
 package io.trimfan.store;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
-import io.lettuce.core.codec.ByteArrayCodec;
-import io.lettuce.core.output.IntegerListOutput;
-import io.lettuce.core.protocol.CommandArgs;
-import io.lettuce.core.protocol.ProtocolKeyword;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import java.time.Duration;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Waits for the background fsync of a standalone server's append-only file. Thread-safe.
+ * Calls fsync on the append-only files of a server on this machine, so that its single thread does not have to. An
+ * fsync flushes a file's data whichever process wrote it. Thread-safe.
  *
- * <p>WAITAOF blocks its connection, so it has its own and writes continue meanwhile. It covers the file up to that
- * connection's last write, so a marker is written first.
+ * <p>WAITAOF is meant for this purpose, but Valkey 9.1 answers it before the fsync; see journal/feature-store.md.
  */
-final class AofSyncer {
-    private static final ProtocolKeyword WAITAOF = () -> "WAITAOF".getBytes(US_ASCII);
+final class AofSyncer implements AutoCloseable {
+    private static final String FILE_PATTERN = "*.incr.aof";
 
-    private final RedisClusterAsyncCommands<byte[], byte[]> connection;
-    private final Duration timeout;
-
-    @GuardedBy("this")
-    private CompletableFuture<?> latestSync = completedFuture(null);
+    private final Path directory;
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("store-fsync").daemon().factory());
 
     @GuardedBy("this")
-    private boolean latestSyncSent = true;
+    private @Nullable CompletableFuture<?> unstartedSync;
 
-    AofSyncer(RedisClusterAsyncCommands<byte[], byte[]> connection, Duration timeout) {
-        this.connection = connection;
-        this.timeout = timeout;
+    AofSyncer(Path directory) {
+        this.directory = directory;
     }
 
-    /** Completes when everything that the running server had applied before this call is on disk. */
+    /** Completes when everything that the server wrote to its files before this call is on disk. */
     synchronized CompletableFuture<?> requestSync() {
-        if (latestSyncSent) {
-            latestSyncSent = false;
-            latestSync = latestSync.handle((_, _) -> true).thenCompose(_ -> sendSync());
+        if (unstartedSync == null) {
+            unstartedSync = CompletableFuture.runAsync(this::syncFiles, executor);
         }
-        return latestSync;
+        return unstartedSync;
     }
 
-    private synchronized CompletableFuture<Boolean> sendSync() {
-        latestSyncSent = true;
-        ByteArrayCodec codec = ByteArrayCodec.INSTANCE;
-        var marker = connection.set(ValkeyKeys.encodeSyncMarkerKey(), new byte[0]);
-        var arguments = new CommandArgs<>(codec).add(1).add(0).add(timeout.toMillis());
-        return connection
-                .dispatch(WAITAOF, new IntegerListOutput<>(codec), arguments)
-                .thenCombine(marker, (syncedCounts, _) -> {
-                    if (syncedCounts.getFirst() != 1) {
-                        throw new TrimfanException(
-                                Code.UNAVAILABLE, "the feature store did not fsync within %d s", timeout.toSeconds());
-                    }
-                    return true;
-                })
-                .toCompletableFuture();
+    private void syncFiles() {
+        synchronized (this) {
+            unstartedSync = null;
+        }
+        int fileCount = 0;
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, FILE_PATTERN)) {
+            for (Path file : files) {
+                syncFile(file);
+                fileCount++;
+            }
+        } catch (IOException e) {
+            throw new TrimfanException(Code.UNAVAILABLE, e, "cannot fsync aof_directory=%s: %s", directory, e);
+        }
+        if (fileCount == 0) {
+            throw new TrimfanException(Code.UNAVAILABLE, "aof_directory=%s has no %s file", directory, FILE_PATTERN);
+        }
+    }
+
+    private static void syncFile(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            channel.force(false);
+        } catch (NoSuchFileException _) {
+            // A rewrite deletes a file only after it has synced the replacement.
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.close();
     }
 }

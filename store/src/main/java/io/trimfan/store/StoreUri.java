@@ -26,10 +26,10 @@ sealed interface StoreUri {
     /**
      * A Valkey or Redis server, or seed nodes of a cluster.
      *
-     * @param waitAof whether a write is acknowledged only after WAITAOF. With {@code appendfsync everysec} this gives
-     *     the durability of {@code appendfsync always} without making reads wait for fsyncs. Off by default, because it
-     *     needs a standalone server of version 7.2 or later with {@code appendonly yes}; turn it on for such a server.
-     *     See journal/feature-store.md.
+     * @param aofDirectory the directory of the server's append-only files, which the writer then syncs itself. With
+     *     {@code appendfsync no} this is as durable as {@code appendfsync always}, and no read waits for an fsync. Off by
+     *     default, because it requires a standalone server on this machine; set it for such a server. See
+     *     journal/feature-store.md.
      */
     record Valkey(
             List<HostAndPort> addresses,
@@ -37,12 +37,12 @@ sealed interface StoreUri {
             @Nullable String username,
             @Nullable Path passwordFile,
             @Nullable Tls tls,
-            boolean waitAof)
+            @Nullable Path aofDirectory)
             implements StoreUri {
         static final String PASSWORD_VARIABLE = "TRIMFAN_FEATURE_STORE_PASSWORD";
         private static final int DEFAULT_PORT = 6379;
         private static final List<String> PARAMETERS =
-                List.of("password_file", "ca_file", "cert_file", "key_file", "waitaof");
+                List.of("password_file", "ca_file", "cert_file", "key_file", "aof_directory");
         private static final Pattern SYNTAX = Pattern.compile("(?:valkey|redis)(?<tls>s)?://(?:(?<user>[^@/?]*)@)?"
                 + "(?<addresses>[^@/?]+)(?:/(?<database>\\d{1,5})?)?(?:\\?(?<query>[^@]*))?");
 
@@ -71,10 +71,7 @@ sealed interface StoreUri {
             if (parts.group("tls") == null && (tls.caFile() != null || tls.certificateFile() != null)) {
                 throw invalidArgument("ca_file, cert_file and key_file require the scheme valkeys:// or rediss://");
             }
-            String waitAof = parameters.getOrDefault("waitaof", "false");
-            if (!waitAof.equals("true") && !waitAof.equals("false")) {
-                throw invalidArgument("the feature store URI has waitaof=%s, expected true or false", waitAof);
-            }
+
             return new Valkey(
                     Splitter.on(',')
                             .splitToStream(parts.group("addresses"))
@@ -84,7 +81,7 @@ sealed interface StoreUri {
                     username == null ? null : decodeComponent(username),
                     findPath(parameters, "password_file"),
                     parts.group("tls") == null ? null : tls,
-                    Boolean.parseBoolean(waitAof));
+                    findPath(parameters, "aof_directory"));
         }
 
         private static @Nullable Path findPath(Map<String, String> parameters, String name) {

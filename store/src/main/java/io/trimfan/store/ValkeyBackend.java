@@ -35,9 +35,9 @@ final class ValkeyBackend implements StoreBackend {
     private final ValkeyWriter writer;
 
     private ValkeyBackend(ValkeyConnector connector, StoreUri.Valkey uri) {
-        if (connector.isCluster() && (uri.waitAof() || uri.database() != 0)) {
+        if (connector.isCluster() && (uri.aofDirectory() != null || uri.database() != 0)) {
             throw invalidArgument(
-                    "the feature store at %s is a cluster, which supports neither waitaof=true nor a database number",
+                    "the feature store at %s is a cluster, which supports neither aof_directory nor a database number",
                     uri.addresses());
         }
         if (!connector.isCluster() && uri.addresses().size() > 1) {
@@ -45,9 +45,8 @@ final class ValkeyBackend implements StoreBackend {
         }
         this.connector = connector;
         int maxPendingCommands = connector.isCluster() ? MAX_PENDING_KEYS_PER_SHARD : MAX_PENDING_FETCHES;
-        readConnection = connector.openConnection(
-                new Limits(maxPendingCommands, READ_TIMEOUT, UNACKNOWLEDGED_TIMEOUT), () -> {});
-        writer = new ValkeyWriter(connector, uri.waitAof());
+        readConnection = connector.openConnection(new Limits(maxPendingCommands, READ_TIMEOUT, UNACKNOWLEDGED_TIMEOUT));
+        writer = new ValkeyWriter(connector, uri.aofDirectory());
     }
 
     static ValkeyBackend open(StoreUri.Valkey uri) {
@@ -112,6 +111,7 @@ final class ValkeyBackend implements StoreBackend {
 
     @Override
     public void close() {
+        writer.close();
         connector.close();
     }
 }

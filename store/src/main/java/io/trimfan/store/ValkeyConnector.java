@@ -6,9 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import io.lettuce.core.AbstractRedisClient;
 import io.lettuce.core.ClientOptions;
-import io.lettuce.core.RedisChannelHandler;
 import io.lettuce.core.RedisClient;
-import io.lettuce.core.RedisConnectionStateListener;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
@@ -91,19 +89,12 @@ final class ValkeyConnector implements AutoCloseable {
         return cluster;
     }
 
-    /** Opens a connection. {@code disconnectListener} runs whenever it is lost, before it reconnects. */
-    RedisClusterAsyncCommands<byte[], byte[]> openConnection(Limits limits, Runnable disconnectListener) {
-        RedisConnectionStateListener listener = new RedisConnectionStateListener() {
-            @Override
-            public void onRedisDisconnected(RedisChannelHandler<?, ?> connection) {
-                disconnectListener.run();
-            }
-        };
+    RedisClusterAsyncCommands<byte[], byte[]> openConnection(Limits limits) {
         if (!cluster) {
             RedisClient client = RedisClient.create(resources, seedUris.getFirst());
             clients.add(client);
             client.setOptions(createClientOptions(limits));
-            client.addListener(listener);
+
             return client.connect(ByteArrayCodec.INSTANCE).async();
         }
         RedisClusterClient client = RedisClusterClient.create(resources, seedUris);
@@ -115,7 +106,7 @@ final class ValkeyConnector implements AutoCloseable {
                         .build());
         configureClient(options, limits);
         client.setOptions(options.build());
-        client.addListener(listener);
+
         StatefulRedisClusterConnection<byte[], byte[]> connection = client.connect(ByteArrayCodec.INSTANCE);
         connectAllNodes(connection);
         return connection.async();

@@ -7,11 +7,8 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
-import io.lettuce.core.RedisFuture;
 import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
-import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.StoreBackend.Commit;
@@ -20,59 +17,81 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Applies changes with a server-side script, which merges groups atomically and without a round trip. */
-final class ValkeyWriter {
+final class ValkeyWriter implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Limits LIMITS = new Limits(2 * FeatureStore.MAX_BATCH_SIZE, TIMEOUT, TIMEOUT);
 
-    /** A script blocks the server's readers while it runs, for about 5 microseconds per row. */
-    private static final int ROWS_PER_SCRIPT = 64;
+    /** A script blocks the server's readers while it runs, for about 8 microseconds per row. */
+    private static final int ROWS_PER_COMMAND = 64;
 
     /** Sent with every call: retrying an EVALSHA after NOSCRIPT would reorder pipelined writes. */
     private static final byte[] SCRIPT = loadScript();
 
-    private final AtomicLong disconnectCount = new AtomicLong();
     private final RedisClusterAsyncCommands<byte[], byte[]> connection;
     private final @Nullable AofSyncer aofSyncer;
-    private final int rowsPerScript;
+    private final int rowsPerCommand;
+    private boolean lastCommitFoundRows;
 
-    ValkeyWriter(ValkeyConnector connector, boolean waitAof) {
-        connection = connector.openConnection(LIMITS, () -> {});
-        aofSyncer = waitAof
-                ? new AofSyncer(connector.openConnection(LIMITS, disconnectCount::incrementAndGet), TIMEOUT)
-                : null;
-        // In a cluster, all keys of a script must be in one hash slot.
-        rowsPerScript = connector.isCluster() ? 1 : ROWS_PER_SCRIPT;
+    ValkeyWriter(ValkeyConnector connector, @Nullable Path aofDirectory) {
+        connection = connector.openConnection(LIMITS);
+        aofSyncer = aofDirectory == null ? null : new AofSyncer(aofDirectory);
+        // In a cluster, all keys of a command must be in one hash slot.
+        rowsPerCommand = connector.isCluster() ? 1 : ROWS_PER_COMMAND;
     }
 
     /** See {@link StoreBackend#applyChanges}. */
     Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
-        long initialDisconnectCount = disconnectCount.get();
         byte[] aliases = encodeAliases(storeLayouts(layouts.addLayouts(changes)), layouts);
-        List<RedisFuture<List<Long>>> replies = Lists.partition(changes, rowsPerScript).stream()
-                .map(partition -> sendScript(partition, aliases))
+        boolean insertFirst = !lastCommitFoundRows && areIndependentWrites(changes);
+        List<CompletableFuture<List<Long>>> replies = Lists.partition(changes, rowsPerCommand).stream()
+                .map(partition -> insertFirst ? insertRows(partition, aliases) : sendScript(partition, aliases))
                 .toList();
         BitSet existed = new BitSet();
         int changeIndex = 0;
-        for (RedisFuture<List<Long>> reply : replies) {
-            for (long flag : awaitResult(reply)) {
+        // Even after a failure, no command of this commit may be sent during the next.
+        awaitResult(CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)));
+        for (CompletableFuture<List<Long>> reply : replies) {
+            for (long flag : reply.resultNow()) {
                 existed.set(changeIndex++, flag == 1);
             }
         }
-        return new Commit(existed, requestSync(initialDisconnectCount));
+        lastCommitFoundRows = !existed.isEmpty();
+        return new Commit(existed, requestSync());
+    }
+
+    /** Whether the order of {@code changes} does not matter. */
+    private static boolean areIndependentWrites(List<RowChange> changes) {
+        Set<Long> ids = HashSet.newHashSet(changes.size());
+        return changes.stream().allMatch(change -> !change.isDeletion() && ids.add(change.id()));
+    }
+
+    /** The first load of a store has nothing to merge, and MSETNX costs the server half as much as the script. */
+    private CompletableFuture<List<Long>> insertRows(List<RowChange> changes, byte[] aliases) {
+        IdentityHashMap<byte[], byte[]> rowsByKey = new IdentityHashMap<>(changes.size());
+        changes.forEach(
+                change -> rowsByKey.put(ValkeyKeys.encodeRowKey(change.scope(), change.id()), change.encodedRow()));
+        return connection
+                .msetnx(rowsByKey)
+                .toCompletableFuture()
+                .thenCompose(inserted -> inserted
+                        ? completedFuture(Collections.nCopies(changes.size(), 0L))
+                        : sendScript(changes, aliases));
     }
 
     /**
@@ -109,7 +128,7 @@ final class ValkeyWriter {
         return Arrays.copyOf(aliases.array(), aliases.position());
     }
 
-    private RedisFuture<List<Long>> sendScript(List<RowChange> changes, byte[] aliases) {
+    private CompletableFuture<List<Long>> sendScript(List<RowChange> changes, byte[] aliases) {
         byte[][] keys = new byte[changes.size()][];
         byte[][] arguments = new byte[changes.size() + 1][];
         for (int index = 0; index < keys.length; index++) {
@@ -118,20 +137,25 @@ final class ValkeyWriter {
             arguments[index] = change.encodedRow();
         }
         arguments[keys.length] = aliases;
-        return connection.eval(SCRIPT, ScriptOutputType.MULTI, keys, arguments);
+        return connection
+                .<List<Long>>eval(SCRIPT, ScriptOutputType.MULTI, keys, arguments)
+                .toCompletableFuture();
     }
 
-    private CompletableFuture<?> requestSync(long initialDisconnectCount) {
+    private CompletableFuture<?> requestSync() {
         if (aofSyncer == null) {
             return completedFuture(null);
         }
-        return aofSyncer.requestSync().thenRun(() -> {
-            // The fsync of a restarted server says nothing about the writes that its predecessor applied.
-            if (disconnectCount.get() != initialDisconnectCount) {
-                throw new TrimfanException(
-                        Code.UNAVAILABLE, "the feature store disconnected before it acknowledged the write");
-            }
-        });
+        // The server appends to its file before it reads the next command, and refuses PING if that failed.
+        awaitResult(connection.ping());
+        return aofSyncer.requestSync();
+    }
+
+    @Override
+    public void close() {
+        if (aofSyncer != null) {
+            aofSyncer.close();
+        }
     }
 
     private static byte[] loadScript() {

@@ -117,7 +117,6 @@ class ValkeySecurityTest {
         "redis://127.0.0.1?password=s3cret, unknown parameter 'password'",
         "redis://127.0.0.1?ca_file=ca.pem, require the scheme",
         "rediss://127.0.0.1?key_file=key.pem, both cert_file and key_file",
-        "redis://127.0.0.1?waitaof=yes, expected true or false",
         "postgres://user:s3cret@127.0.0.1, expected sqlite:PATH",
         "sqlite:, expected sqlite:PATH"
     })

@@ -2,10 +2,10 @@ package io.trimfan.store;
 
 import static io.trimfan.core.catalog.Scope.CANDIDATE;
 import static io.trimfan.store.StoreFutures.awaitResult;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.Row;
@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,12 +32,6 @@ class ValkeyStoreTest extends FeatureStoreContract {
     String createStore() throws IOException {
         server = new ValkeyServer(directory, "--appendonly", "yes", "--appendfsync", "always");
         return server.getUri();
-    }
-
-    private FeatureStore openWithWaitAof(String fsyncPolicy) throws IOException {
-        assumeFalse(server.runCommand("WAITAOF 0 0 0").contains("unknown command"), "WAITAOF requires version 7.2");
-        assertThat(server.runCommand("CONFIG SET appendfsync " + fsyncPolicy)).isEqualTo("+OK");
-        return FeatureStore.open(uri + "?waitaof=true");
     }
 
     private Row awaitRow(long id) {
@@ -93,30 +89,32 @@ class ValkeyStoreTest extends FeatureStoreContract {
     }
 
     @Test
-    void writeAcknowledgedByWaitAofSurvivesKill() throws IOException {
-        try (FeatureStore writer = openWithWaitAof("everysec")) {
-            long revision = awaitResult(writer.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags"))))[0];
-            server.killProcess();
-            server.startProcess();
-
-            assertThat(awaitRow(1).getRevision()).isEqualTo(revision);
+    void writerSyncsCurrentAofBeforeItAcknowledges() throws IOException {
+        assertThat(server.runCommand("CONFIG SET appendfsync no")).isEqualTo("+OK");
+        Path recordingFile = directory.resolve("fsyncs.jfr");
+        try (FeatureStore writer = FeatureStore.open(uri + "?aof_directory=" + directory.resolve("appendonlydir"));
+                Recording recording = new Recording()) {
+            awaitResult(writer.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags"))));
+            assertThat(server.runCommand("BGREWRITEAOF")).contains("started");
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            awaitResult(writer.writeRows(CANDIDATE, createWrites(2, 1, createGroup("tags"))));
+            recording.stop();
+            recording.dump(recordingFile);
         }
+
+        assertThat(RecordingFile.readAllEvents(recordingFile))
+                .map(event -> Path.of(event.getString("path")))
+                .anySatisfy(file -> assertThat(file).content(ISO_8859_1).contains("trimfan:candidate:2"));
     }
 
     @Test
-    void waitAofNeverAcknowledgesWriteWithoutFsync() throws IOException {
-        try (FeatureStore writer = openWithWaitAof("no")) {
-            PendingWrite first = writer.submitRows(CANDIDATE, createWrites(1, 1, createGroup("tags")));
-            awaitResult(first.applied());
-            PendingWrite second = writer.submitRows(CANDIDATE, createWrites(2, 1, createGroup("tags")));
-            awaitResult(second.applied());
-            assertThat(fetchRow(2)).isNotNull();
-
-            server.killProcess();
-            server.startProcess();
-
-            assertFailure(first.acknowledged(), Code.UNAVAILABLE, "feature store");
-            assertFailure(second.acknowledged(), Code.UNAVAILABLE, "feature store");
+    void writeIsNotAcknowledgedWithWrongAofDirectory() {
+        try (FeatureStore writer = FeatureStore.open(uri + "?aof_directory=" + directory)) {
+            assertFailure(
+                    writer.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags"))),
+                    Code.UNAVAILABLE,
+                    "no *.incr.aof file");
         }
     }
 
