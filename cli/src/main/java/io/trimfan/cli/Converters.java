@@ -19,7 +19,7 @@ final class Converters {
     static CommandLine register(CommandLine commandLine) {
         return commandLine
                 .registerConverter(Duration.class, Converters::parseDuration)
-                .registerConverter(HostAndPort.class, Converters::parseAddress);
+                .registerConverter(HostAndPort.class, HostAndPort::fromString);
     }
 
     private static Duration parseDuration(String text) {
@@ -29,13 +29,5 @@ final class Converters {
         }
         int unitMillis = MILLIS_BY_UNIT.getOrDefault(matcher.group(2), 1000); // A bare number is in seconds.
         return Duration.ofMillis(Math.round(Double.parseDouble(matcher.group(1)) * unitMillis));
-    }
-
-    private static HostAndPort parseAddress(String text) {
-        HostAndPort address = HostAndPort.fromString(text);
-        if (!address.hasPort()) {
-            throw new TypeConversionException("'%s' has no port, expected HOST:PORT".formatted(text));
-        }
-        return address;
     }
 }

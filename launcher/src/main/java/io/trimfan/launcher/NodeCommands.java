@@ -15,7 +15,7 @@ import java.util.Objects;
 final class NodeCommands {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
     private static final int MAX_LEAF_THREADS = 2;
-    private static final int MAX_ROOT_THREADS = 8;
+    private static final int MAX_ROOT_THREADS = 12;
     private static final int ROOT_BASE_HEAP_MEGABYTES = 1536;
     /** A concurrent collector needs free space in proportion to the live data. */
     private static final int ROOT_HEAP_PER_CACHE_BYTE = 3;
@@ -68,14 +68,18 @@ final class NodeCommands {
     }
 
     private List<String> createRootCommand(Node root) {
-        // Roots get half of the cores, and leaves the rest.
-        int threadCount = Math.clamp(CORE_COUNT / 2 / spec.rootCount(), 1, MAX_ROOT_THREADS);
+        // Together, the roots may use two thirds of the cores.
+        int threadCount = Math.clamp(CORE_COUNT * 2 / 3 / spec.rootCount(), 2, MAX_ROOT_THREADS);
         Arguments arguments = createServerArguments(root, threadCount)
                 .add("--feature-store", createStoreUri(root.id()))
                 .add("--cache-megabytes", spec.cacheMegabytes());
         long heapMegabytes = ROOT_BASE_HEAP_MEGABYTES + (long) ROOT_HEAP_PER_CACHE_BYTE * spec.cacheMegabytes();
         return createJavaCommand(
-                root, List.of("-Xmx" + heapMegabytes + "m", "-XX:ActiveProcessorCount=" + 2 * threadCount), arguments);
+                root,
+                List.of(
+                        "-Xmx" + heapMegabytes + "m",
+                        "-XX:ActiveProcessorCount=" + Math.min(CORE_COUNT, 2 * threadCount)),
+                arguments);
     }
 
     private Arguments createServerArguments(Node node, int threadCount) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 
 /** A minimal catalog, rows and model, for tests that need correct scores but no particular data. */
 public final class SampleData {
     public static final String MODEL = "click";
+    public static final List<Float> EXPECTED_SCORES = List.of(31.5f, 32f);
     public static final String REQUEST = """
             {"user_id":"42","candidate_ids":["17","18"],"deadline_ms":10000}""";
 
@@ -41,6 +43,6 @@ public final class SampleData {
                 .isNotEmpty()
                 .allSatisfy(result -> assertThat(result.get("scores"))
                         .extracting(JsonNode::floatValue)
-                        .containsExactly(31.5f, 32f));
+                        .containsExactlyElementsOf(EXPECTED_SCORES));
     }
 }

@@ -71,7 +71,8 @@ public final class TestCluster implements AutoCloseable {
             Path directory = Files.createTempDirectory(Files.createDirectories(Path.of("target", "clusters")), "");
             return ClusterSpec.builder(directory, partitionCount)
                     .cacheMegabytes(16)
-                    .addArguments(NodeRole.ROOT, "--threads=2");
+                    .addArguments(NodeRole.ROOT, "--threads=2", "--warm-up=off")
+                    .addArguments(NodeRole.LEAF, "--warm-up=off");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

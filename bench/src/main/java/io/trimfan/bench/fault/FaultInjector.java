@@ -51,7 +51,7 @@ public final class FaultInjector implements AutoCloseable {
 
     /** Starts the cluster, with a proxy on the links that an isolate or slow event of {@code workload} affects. */
     public static FaultInjector start(Workload workload, ClusterSpec spec) {
-        FaultPlan plan = FaultPlan.draw(workload, spec);
+        FaultPlan plan = FaultPlan.draw(workload.events(), workload.seed(), spec);
         FaultInjector injector = new FaultInjector(workload, plan, LocalCluster.create(spec, plan.getLinks()));
         try {
             injector.startProxy(plan.getLinks());

@@ -28,10 +28,10 @@ record FaultPlan(List<PlannedFault> faults) {
         }
     }
 
-    static FaultPlan draw(Workload workload, ClusterSpec spec) {
-        RandomGenerator random = new SplittableRandom(workload.seed());
+    static FaultPlan draw(List<Event> events, long seed, ClusterSpec spec) {
+        RandomGenerator random = new SplittableRandom(seed);
         List<PlannedFault> faults = new ArrayList<>();
-        for (Event event : workload.events()) {
+        for (Event event : events) {
             if (event instanceof Event.Fault fault) {
                 List<String> victims = drawVictims(fault, spec, random);
                 faults.add(new PlannedFault(fault, victims, findAffectedLinks(fault, victims, spec)));

@@ -1,0 +1,97 @@
+package io.trimfan.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+
+class MainTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void everyCommandHasHelp() {
+        assertThat(listCommands(Main.createCommandLine(), new String[0]))
+                .hasSizeGreaterThan(20)
+                .allSatisfy(command -> {
+                    String[] arguments = ObjectArrays.concat(command, "--help");
+                    StringWriter output = new StringWriter();
+                    assertThat(Main.createCommandLine(arguments)
+                                    .setOut(new PrintWriter(output))
+                                    .execute(arguments))
+                            .isZero();
+                    assertThat(output.toString()).contains("Usage: trimfan " + String.join(" ", command));
+                });
+    }
+
+    @Test
+    void flagsOverrideTheConfigurationFile() throws IOException {
+        CommandSpec root = parseNodeCommand("root", """
+                id: r7
+                port: 7100
+                registry: 127.0.0.1:2181
+                feature_store: sqlite:features.db
+                trimming: off
+                """, "--port=7200");
+
+        assertThat(root.findOption("--id").<String>getValue()).isEqualTo("r7");
+        assertThat(root.findOption("--port").<Integer>getValue()).isEqualTo(7200);
+        assertThat(root.findOption("--trimming").<Object>getValue()).hasToString("OFF");
+    }
+
+    @Test
+    void configurationFileMayHoldAList() throws IOException {
+        CommandSpec registry = parseNodeCommand(
+                "registry", "{id: 1, port: 2181, data_directory: data, members: ['a:1:2:3', 'b:1:2:3']}");
+
+        assertThat(registry.findOption("--members").<List<String>>getValue()).containsExactly("a:1:2:3", "b:1:2:3");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {prot: 7100}       | unknown key 'prot'
+            {port: 1, port: 2} | Duplicate field 'port'
+            {port: null}       | 'port' is null
+            {port: many}       | 'many' is not an int
+            {port: 7100}       | --partition
+            {port: [           | not valid YAML
+            """)
+    void invalidConfigurationIsRefused(String content, String expectedMessage) throws IOException {
+        String[] arguments = {"leaf", "--config=" + Files.writeString(directory.resolve("leaf.yaml"), content)};
+        StringWriter error = new StringWriter();
+
+        assertThat(Main.createCommandLine(arguments)
+                        .setErr(new PrintWriter(error))
+                        .execute(arguments))
+                .isNotZero();
+        assertThat(error.toString()).contains(expectedMessage).doesNotContain("\tat ");
+    }
+
+    private CommandSpec parseNodeCommand(String role, String configuration, String... flags) throws IOException {
+        String[] command = {role, "--config=" + Files.writeString(directory.resolve("node.yaml"), configuration)};
+        String[] arguments = ObjectArrays.concat(command, flags, String.class);
+        return Main.createCommandLine(arguments)
+                .parseArgs(arguments)
+                .subcommand()
+                .commandSpec();
+    }
+
+    private static Stream<String[]> listCommands(CommandLine command, String[] words) {
+        return Stream.concat(
+                Stream.<String[]>of(words),
+                command.getSubcommands().entrySet().stream()
+                        .flatMap(entry -> listCommands(entry.getValue(), ObjectArrays.concat(words, entry.getKey()))));
+    }
+}

@@ -1,0 +1,63 @@
+package io.trimfan.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeProcessTest {
+    private ClusterDirectory directory;
+    private NodeProcess node;
+
+    @BeforeEach
+    void createNode(@TempDir Path path) {
+        directory = new ClusterDirectory(path);
+        directory.createLayout();
+        node = new NodeProcess(new Node("p0-0", NodeRole.LEAF, "p0", List.of()), directory);
+    }
+
+    @Test
+    void processThatReusesThePidGetsNoSignal() {
+        Process unrelated = Processes.startAttached(new ProcessBuilder("sleep", "600"));
+        try {
+            String earlierStartTime =
+                    ProcessIdentity.of(ProcessHandle.current().pid()).startTime();
+            YamlFiles.write(directory.getPidFile("p0-0"), new ProcessIdentity(unrelated.pid(), earlierStartTime));
+
+            assertThat(node.isRunning()).isFalse();
+            node.stop();
+            node.kill();
+
+            assertThat(ProcessIdentity.of(unrelated.pid()).findProcess()).isPresent();
+        } finally {
+            unrelated.destroyForcibly();
+        }
+    }
+
+    @Test
+    void startingARunningNodeDoesNothing() {
+        node.start(List.of("sleep", "600"), false);
+        ProcessIdentity first = node.readIdentity().orElseThrow();
+
+        node.start(List.of("sleep", "600"), false);
+
+        assertThat(node.readIdentity()).contains(first);
+        node.kill();
+        assertThat(first.findProcess()).isEmpty();
+    }
+
+    @Test
+    void exitDuringStartUpIsReportedWithTheLogTail() {
+        node.start(
+                List.of("sh", "-c", "echo first line; seq 10000; echo disk is full; printf '\\tat frame\\n'"), false);
+
+        assertThatThrownBy(() -> node.waitUntilReady(() -> false))
+                .hasMessageContaining("leaf p0-0 exited during start-up")
+                .hasMessageEndingWith("disk is full")
+                .hasMessageNotContaining("first line");
+    }
+}

@@ -1,0 +1,164 @@
+package io.trimfan.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
+import io.trimfan.launcher.ClusterSpec;
+import io.trimfan.launcher.JavaCommand;
+import io.trimfan.launcher.LocalCluster;
+import io.trimfan.launcher.Processes;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterLifecycleTest {
+    private Path directory;
+
+    @BeforeEach
+    void selectDirectory(@TempDir Path temporaryDirectory) {
+        directory = temporaryDirectory.resolve("my cluster");
+    }
+
+    @AfterEach
+    void stopCluster() {
+        if (LocalCluster.existsIn(directory)) {
+            LocalCluster.open(directory).stop();
+        }
+    }
+
+    @Test
+    void clusterRestartsWithItsData() throws Exception {
+        startCluster().assertSuccess();
+        JsonNode nodes = runClusterCommand("status", "--json")
+                .assertSuccess()
+                .parseJson()
+                .get("nodes");
+        assertThat(nodes.findValuesAsText("id"))
+                .containsExactly("registry-1", "registry-2", "registry-3", "r0", "p0-0");
+        assertThat(nodes.findValuesAsText("role")).containsExactly("registry", "registry", "registry", "root", "leaf");
+        assertThat(nodes.findValuesAsText("running")).containsOnly("true");
+        assertThat(nodes.get(4).fieldNames())
+                .toIterable()
+                .containsExactly("id", "role", "pid", "address", "partition", "running");
+
+        try (TestCluster cluster = new TestCluster(LocalCluster.open(directory))) {
+            LocalCluster processes = cluster.getProcesses();
+            SampleData.deployModel(cluster);
+            runClusterCommand("start", "--partitions=2").assertFailure("already holds a cluster");
+            runClusterCommand("restart", "--node=p9-0").assertFailure("no node 'p9-0'");
+
+            processes.killNode("p0-0");
+            int leafPort = processes.getNode("p0-0").address().getPort();
+            try (ServerSocket _ = new ServerSocket(leafPort, 1, InetAddress.getLoopbackAddress())) {
+                runClusterCommand("restart", "--node=p0-0").assertFailure("its port " + leafPort);
+                runClusterCommand("start").assertFailure("its port " + leafPort);
+            }
+            assertThat(processes.isRunning("r0"))
+                    .as("a failed start spares running nodes")
+                    .isTrue();
+            runClusterCommand("restart", "--node=p0-0").assertSuccess();
+            assertThat(processes.isReady("p0-0")).isTrue();
+
+            processes.pauseNode("registry-1");
+            runClusterCommand("stop").assertSuccess();
+            assertThat(processes.getNodes()).noneMatch(node -> processes.isRunning(node.id()));
+
+            runClusterCommand("start").assertSuccess();
+            SampleData.assertScores(cluster.scoreJson(SampleData.REQUEST));
+        }
+    }
+
+    @Test
+    void shardedStoreWithTlsKeepsAcknowledgedWritesThroughSigkill() {
+        TestCluster.assumeValkey();
+        startCluster("--feature-store=valkey", "--shards=2", "--security=tls").assertSuccess();
+        try (TestCluster cluster = new TestCluster(LocalCluster.open(directory))) {
+            SampleData.deployModel(cluster);
+            List.of("store-0", "store-1", "r0").forEach(cluster.getProcesses()::killNode);
+
+            runClusterCommand("start").assertSuccess();
+
+            SampleData.assertScores(cluster.scoreJson(SampleData.REQUEST));
+        }
+    }
+
+    @Test
+    void failedFirstStartShowsTheLogAndLeavesNoProcess() {
+        List<ProcessHandle> earlierChildren = ProcessHandle.current().children().toList();
+
+        startCluster("--trimming=sometimes").assertFailure("root r0 exited during start-up", "r0.log", "sometimes");
+
+        assertThat(LocalCluster.existsIn(directory)).isFalse();
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> ProcessHandle.current().children().allMatch(earlierChildren::contains));
+    }
+
+    @Test
+    void invalidOptionsAreRefusedBeforeAnythingIsWritten() {
+        runClusterCommand("start").assertFailure("holds no cluster", "--partitions N");
+        runClusterCommand("status").assertFailure("holds no cluster");
+        runClusterCommand("start", "--replicas=3").assertFailure("--partitions");
+        runClusterCommand("start", "--partitions=0").assertFailure("partition count is 0");
+        runClusterCommand("start", "--partitions=2000").assertFailure("leaf count is 4000");
+        startCluster("--shards=2").assertFailure("requires --feature-store valkey");
+        startCluster("--feature-store=features.db").assertFailure("URI is malformed");
+        assertThat(directory).doesNotExist();
+    }
+
+    @Test
+    void attachedNodesDieWithTheirLauncherEvenWhenPaused() {
+        List<String> command = JavaCommand.createChildCommand(Launcher.class, List.of(), List.of(directory.toString()));
+        Process launcher = Processes.startAttached(new ProcessBuilder(command));
+        try {
+            await().atMost(TestCluster.TIMEOUT).until(() -> LocalCluster.existsIn(directory));
+            LocalCluster cluster = LocalCluster.open(directory);
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> cluster.isRunning("registry-1") && cluster.isRunning("registry-2"));
+            cluster.pauseNode("registry-1");
+
+            launcher.destroyForcibly();
+
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> !cluster.isRunning("registry-1") && !cluster.isRunning("registry-2"));
+        } finally {
+            launcher.destroyForcibly();
+        }
+    }
+
+    /** Starts two nodes, the first from a thread that exits, and waits to be killed. */
+    static final class Launcher {
+        private Launcher() {}
+
+        static void main(String[] arguments) throws InterruptedException {
+            LocalCluster cluster = LocalCluster.create(
+                    ClusterSpec.builder(Path.of(arguments[0]), 1).build(), Set.of());
+            Thread.ofPlatform().start(() -> cluster.launchNode("registry-1")).join();
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> ProcessHandle.of(cluster.getPid("registry-1"))
+                            .flatMap(process -> process.info().command())
+                            .orElse("")
+                            .endsWith("/java"));
+            cluster.launchNode("registry-2");
+            Thread.currentThread().join();
+        }
+    }
+
+    private Cli.Result startCluster(Object... options) {
+        Object[] smallest = {"--partitions=1", "--replicas=1", "--root-option=warm-up=off", "--leaf-option=warm-up=off"
+        };
+        return runClusterCommand("start", ObjectArrays.concat(smallest, options, Object.class));
+    }
+
+    private Cli.Result runClusterCommand(String name, Object... options) {
+        Object[] command = {"cluster", name, "--directory", directory};
+        return Cli.runCommand(ObjectArrays.concat(command, options, Object.class));
+    }
+}
