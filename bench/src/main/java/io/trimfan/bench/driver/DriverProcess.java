@@ -1,39 +1,61 @@
 package io.trimfan.bench.driver;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.net.HostAndPort;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.trimfan.bench.workload.Workload;
-import io.trimfan.core.Json;
-import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterFile;
-import io.trimfan.launcher.JavaCommand;
-import io.trimfan.launcher.Processes;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Controls a {@link DriverMain} process. The driver has a JVM of its own, so that the garbage and the JIT work of
- * loading, updating and checking cannot pause it, and so that the operating system accounts for its CPU.
+ * Runs a {@link LoadDriver} in a JVM of its own, so that the garbage and the JIT work of loading, updating and checking
+ * cannot pause it, and so that the operating system accounts for its CPU.
  */
 public final class DriverProcess implements AutoCloseable {
-    // Almost nothing survives a young collection, so one thread is the quickest. See journal/checker.md.
-    private static final List<String> JAVA_OPTIONS =
-            List.of("-XX:-UseParallelGC", "-XX:+UseSerialGC", "-Xms384m", "-Xmn256m", "-XX:+AlwaysPreTouch");
+    private static final int CORES_PER_EVENT_LOOP = 4;
+    private static final int MAX_EVENT_LOOPS = 8;
 
-    private final Process process;
+    private record Job(DrivePlan plan, ClusterFile cluster, String logFile) {}
+
+    private final ChildProcess process = new ChildProcess(
+            DriverProcess.class, "-Xms256m", "-Xmn128m", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages");
 
     /** Starts the process, and returns once it has warmed up. */
     public DriverProcess(Workload workload) {
-        List<String> command = JavaCommand.createChildCommand(DriverMain.class, JAVA_OPTIONS, List.of());
-        process = Processes.startAttached(new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT));
         runCommand(workload);
     }
 
+    /** The child's side of the constructor, {@link #prepareTrial} and {@link #sendTraffic}. */
+    public static void main(String[] arguments) throws IOException {
+        int threadCount =
+                Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS);
+        EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("driver", true), EpollIoHandler.newFactory());
+        DriverWarmUp.warmUp(ChildProcess.readCommand(Workload.class), eventLoops);
+        while (true) {
+            ChildProcess.sendReply("idle");
+            Job job = ChildProcess.readCommand(Job.class);
+            List<HostAndPort> roots =
+                    job.cluster().roots().stream().map(HostAndPort::fromString).toList();
+            try (LoadDriver driver = new LoadDriver(
+                    job.plan(), roots, job.cluster().loadCredentials(), eventLoops, Path.of(job.logFile()))) {
+                driver.waitUntilConnected();
+                // Promotes the long-lived objects now, so that no young collection under load copies them.
+                System.gc();
+                ChildProcess.sendReply("connected");
+                driver.sendTraffic(ChildProcess.readCommand(Double.class));
+            }
+        }
+    }
+
     public long getPid() {
-        return process.pid();
+        return process.getHandle().pid();
     }
 
     /** Returns once the driver is connected to every root. */
@@ -41,7 +63,7 @@ public final class DriverProcess implements AutoCloseable {
         if (cluster.roots().isEmpty()) {
             throw invalidArgument("the cluster file requires the key 'roots', with the HOST:PORT of each root");
         }
-        runCommand(new DriverMain.Job(plan, cluster, logFile.toString()));
+        runCommand(new Job(plan, cluster, logFile.toString()));
     }
 
     /** Runs the prepared trial with its warm-up ending at {@code origin}, and returns once its log is complete. */
@@ -50,22 +72,12 @@ public final class DriverProcess implements AutoCloseable {
     }
 
     private void runCommand(Object command) {
-        try {
-            process.getOutputStream().write(Json.toBytes(command));
-            process.getOutputStream().write('\n');
-            process.getOutputStream().flush();
-            // Any other line is from the JVM, for example from a profiler.
-            if (process.inputReader(UTF_8).lines().noneMatch(String::isEmpty)) {
-                throw new EOFException("exit code " + process.onExit().join().exitValue());
-            }
-        } catch (IOException e) {
-            throw new TrimfanException(
-                    TrimfanException.Code.UNAVAILABLE, e, "the load driver failed: %s", e.getMessage());
-        }
+        process.sendCommand(command);
+        process.readReply(String.class);
     }
 
     @Override
     public void close() {
-        process.destroyForcibly().onExit().join();
+        process.close();
     }
 }

@@ -19,11 +19,13 @@ public final class GeneratedFeature {
     private final Feature definition;
     private final long streamOffset;
     private final double nullFraction;
+    private final double meanListLength;
     private final double logContinueProbability;
 
     GeneratedFeature(Feature definition, double nullFraction, double meanListLength) {
         this.definition = definition;
         this.nullFraction = nullFraction;
+        this.meanListLength = meanListLength;
         streamOffset = Seeds.deriveSeed(0, definition.name());
         logContinueProbability = StrictMath.log(meanListLength / (meanListLength + 1));
     }
@@ -40,6 +42,14 @@ public final class GeneratedFeature {
 
     public Feature getDefinition() {
         return definition;
+    }
+
+    /** Returns the expected size of a value, as required bytes are defined. */
+    public double getMeanRequiredBytes() {
+        double valueSize = definition.list()
+                ? Integer.BYTES + meanListLength * Long.BYTES
+                : definition.getElementCount() * definition.type().getByteWidth();
+        return (definition.nullable() ? 1.0 / Byte.SIZE : 0) + (1 - nullFraction) * valueSize;
     }
 
     public boolean isNull(long rowSeed) {

@@ -11,6 +11,8 @@ import picocli.CommandLine.Command;
             GoodputCommand.class,
             PrepareCommand.class,
             DriveCommand.class,
-            MergeCommand.class
+            MergeCommand.class,
+            RooflineCommand.class,
+            RooflineLeafCommand.class
         })
 public final class BenchCommand {}

@@ -1,0 +1,32 @@
+package io.trimfan.cli.bench;
+
+import com.google.common.net.HostAndPort;
+import io.trimfan.bench.roofline.RooflineLeaf;
+import io.trimfan.node.Credentials;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code trimfan bench roofline-leaf}. */
+@Command(name = "roofline-leaf", description = "Answer 'bench roofline --leaves' from another machine, until stopped.")
+final class RooflineLeafCommand implements Runnable {
+    @Option(names = "--listen", required = true, paramLabel = "HOST:PORT", description = "The address to bind.")
+    private HostAndPort address;
+
+    @Option(names = "--credentials", paramLabel = "FILE", description = "With a node token. Required beyond loopback.")
+    private @Nullable Path credentials;
+
+    @Spec
+    private CommandSpec command;
+
+    @Override
+    public void run() {
+        RooflineLeaf.serveForever(
+                address,
+                Credentials.load(credentials),
+                port -> command.commandLine().getOut().printf("Listening on port %d.%n", port));
+    }
+}
