@@ -22,24 +22,31 @@ import org.apache.zookeeper.server.auth.DigestAuthenticationProvider;
 public record AccessPolicy(Credentials credentials) {
     public static final String SCHEME = "digest";
 
+    private static final List<String> REGISTRATION_DIRECTORIES =
+            List.of(RegistryPaths.ENDPOINTS, RegistryPaths.LEAVES, RegistryPaths.ROOTS);
+
     List<AuthInfo> createAuthInfo() {
         if (!credentials.isEnabled()) {
             return List.of();
         }
-        Role role = credentials.findToken(Role.ADMIN) != null ? Role.ADMIN : Role.NODE;
-        return List.of(new AuthInfo(SCHEME, formatLogin(role).getBytes(UTF_8)));
+        // An administrator also needs the node token, which alone reads the znodes that nodes create.
+        return Stream.of(Role.NODE, Role.ADMIN)
+                .filter(role -> role == Role.NODE || credentials.findToken(role) != null)
+                .map(role -> new AuthInfo(SCHEME, formatLogin(role).getBytes(UTF_8)))
+                .toList();
     }
 
+    /** Returns a list that accepts ZooKeeper's {@code contains(null)}, unlike {@code List.of}. */
     List<ACL> createAcl(String path) {
         if (!credentials.isEnabled()) {
             return ZooDefs.Ids.OPEN_ACL_UNSAFE;
         }
-        boolean isRegistration = Stream.of(RegistryPaths.ENDPOINTS, RegistryPaths.LEAVES, RegistryPaths.ROOTS)
-                .anyMatch(path::startsWith);
-        // ZooKeeper calls contains(null), which List.of refuses.
-        return Arrays.asList(
-                new ACL(Perms.ALL, createId(Role.ADMIN)),
-                new ACL(isRegistration ? Perms.ALL & ~Perms.ADMIN : Perms.READ, createId(Role.NODE)));
+        if (REGISTRATION_DIRECTORIES.stream().anyMatch(directory -> path.startsWith(directory + "/"))) {
+            return Arrays.asList(new ACL(Perms.ALL, createId(Role.NODE)));
+        }
+        int nodePermissions =
+                REGISTRATION_DIRECTORIES.contains(path) ? Perms.READ | Perms.CREATE | Perms.DELETE : Perms.READ;
+        return Arrays.asList(new ACL(Perms.ALL, createId(Role.ADMIN)), new ACL(nodePermissions, createId(Role.NODE)));
     }
 
     private Id createId(Role role) {
