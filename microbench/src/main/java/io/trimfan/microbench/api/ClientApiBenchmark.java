@@ -47,7 +47,7 @@ import java.util.stream.LongStream;
  */
 public final class ClientApiBenchmark {
     private static final String HOST = "127.0.0.1";
-    private static final int WARM_UP_CALLS = 30_000;
+    private static final int WARM_UP_SECONDS = 30;
     private static final int ROUND_SECONDS = 4;
     private static final int ROUND_COUNT = 3;
     private static final int MAX_PENDING_CALLS = 16;
@@ -67,7 +67,8 @@ public final class ClientApiBenchmark {
                 ? createJsonClient(port, service.query)
                 : createGrpcClient(port, service.query, credentials);
 
-        sendCalls(client, WARM_UP_CALLS, Integer.MAX_VALUE, overloaded);
+        // As many calls as WARM_UP_SECONDS at the given rate, without the pauses.
+        sendCalls(client, rate * WARM_UP_SECONDS, Integer.MAX_VALUE, overloaded);
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long[] threadIds = Thread.getAllStackTraces().keySet().stream()
                 .filter(thread -> thread.getName().startsWith("api"))

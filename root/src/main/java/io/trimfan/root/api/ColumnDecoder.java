@@ -25,11 +25,7 @@ final class ColumnDecoder {
             return Column.ofLongs(feature, shape, message::getInts);
         }
         if (message.getFloatsCount() == elementCount) {
-            float[] elements = new float[elementCount];
-            for (int index = 0; index < elementCount; index++) {
-                elements[index] = message.getFloats(index);
-            }
-            return Column.ofFloats(feature, shape, elements);
+            return Column.ofDoubles(feature, shape, message::getFloats);
         }
         if (message.getDoublesCount() == elementCount) {
             return Column.ofDoubles(feature, shape, message::getDoubles);

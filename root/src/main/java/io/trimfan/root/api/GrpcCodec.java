@@ -4,9 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import com.google.protobuf.Parser;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaders;
 import com.linecorp.armeria.common.HttpResponse;
@@ -21,25 +19,21 @@ import io.netty.buffer.ByteBufAllocator;
 import io.trimfan.api.v1.DeleteEntitiesRequest;
 import io.trimfan.api.v1.DeleteEntitiesResponse;
 import io.trimfan.api.v1.EntityScope;
-import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.WriteFeaturesRequest;
 import io.trimfan.api.v1.WriteFeaturesResponse;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.column.Column;
-import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.scoring.ScoreResult;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Unary gRPC calls: one length-prefixed protobuf message each way, and the status in the trailers. */
@@ -57,6 +51,11 @@ enum GrpcCodec implements ApiCodec {
             .addInt(GrpcHeaderNames.GRPC_STATUS, Status.Code.OK.value())
             .endOfStream(true)
             .build();
+
+    @FunctionalInterface
+    private interface MessageParser<T> {
+        T parseMessage(byte[] bytes, int offset, int length) throws IOException;
+    }
 
     @Override
     public String getProtocolName() {
@@ -93,26 +92,7 @@ enum GrpcCodec implements ApiCodec {
 
     @Override
     public ScoreArguments decodeScoreRequest(byte[] body, FeatureResolver resolver) {
-        ScoreRequest request = parseMessage(body, ScoreRequest.parser());
-        int candidateCount = request.getCandidateIdsCount();
-        ScoreArguments.checkCandidateCount(candidateCount);
-        InlineFeatures.Builder features = new InlineFeatures.Builder(candidateCount);
-        request.getFeaturesMap().forEach((name, column) -> {
-            Feature feature = resolver.resolveFeature(name);
-            if (feature != null) {
-                features.addColumn(ColumnDecoder.decodeColumn(feature, column, features.getRowCount(feature)));
-            }
-        });
-        return new ScoreArguments(
-                request.getUserId(),
-                copyLongs(candidateCount, request::getCandidateIds),
-                features.build(),
-                request.getDeadlineMs() == 0
-                        ? ScoreArguments.DEFAULT_DEADLINE_MILLIS
-                        : Integer.toUnsignedLong(request.getDeadlineMs()),
-                request.getPartitionsList(),
-                request.getModelsList(),
-                request.getDebug());
+        return parseMessage(body, new ScoreProtobufReader(resolver)::readRequest);
     }
 
     @Override
@@ -122,7 +102,7 @@ enum GrpcCodec implements ApiCodec {
 
     @Override
     public WriteBatch decodeWriteRequest(byte[] body, Catalog catalog) {
-        WriteFeaturesRequest request = parseMessage(body, WriteFeaturesRequest.parser());
+        WriteFeaturesRequest request = parseMessage(body, WriteFeaturesRequest.parser()::parseFrom);
         ApiLimits.checkCount("ids", request.getIdsCount(), ApiLimits.MAX_ENTITY_COUNT);
         WriteBatch batch = new WriteBatch(catalog, toScope(request.getScope()), request.getGroupsList());
         Map<WriteBatch.Field, Column> columns = new LinkedHashMap<>();
@@ -152,9 +132,9 @@ enum GrpcCodec implements ApiCodec {
 
     @Override
     public DeleteBatch decodeDeleteRequest(byte[] body) {
-        DeleteEntitiesRequest request = parseMessage(body, DeleteEntitiesRequest.parser());
+        DeleteEntitiesRequest request = parseMessage(body, DeleteEntitiesRequest.parser()::parseFrom);
         ApiLimits.checkCount("ids", request.getIdsCount(), ApiLimits.MAX_ENTITY_COUNT);
-        return new DeleteBatch(toScope(request.getScope()), copyLongs(request.getIdsCount(), request::getIds));
+        return new DeleteBatch(toScope(request.getScope()), Longs.toArray(request.getIdsList()));
     }
 
     @Override
@@ -188,7 +168,7 @@ enum GrpcCodec implements ApiCodec {
         return HttpResponse.of(RESPONSE_HEADERS, framedMessage, OK_TRAILERS);
     }
 
-    private static <T> T parseMessage(byte[] body, Parser<T> parser) {
+    private static <T> T parseMessage(byte[] body, MessageParser<T> parser) {
         int messageSize = body.length - PREFIX_BYTES;
         if (messageSize < 0 || ByteBuffer.wrap(body).getInt(1) != messageSize) {
             throw invalidArgument("the body of %d bytes is not exactly one gRPC message", body.length);
@@ -197,8 +177,8 @@ enum GrpcCodec implements ApiCodec {
             throw invalidArgument("the message is compressed, expected grpc-encoding=identity");
         }
         try {
-            return parser.parseFrom(body, PREFIX_BYTES, messageSize);
-        } catch (InvalidProtocolBufferException e) {
+            return parser.parseMessage(body, PREFIX_BYTES, messageSize);
+        } catch (IOException e) {
             throw new TrimfanException(Code.INVALID_ARGUMENT, e, "the message is invalid: %s", e.getMessage());
         }
     }
@@ -210,11 +190,5 @@ enum GrpcCodec implements ApiCodec {
             case ENTITY_SCOPE_UNSPECIFIED, UNRECOGNIZED ->
                 throw invalidArgument("scope=%s, expected ENTITY_SCOPE_USER or ENTITY_SCOPE_CANDIDATE", scope);
         };
-    }
-
-    private static long[] copyLongs(int count, IntToLongFunction valueByIndex) {
-        long[] values = new long[count];
-        Arrays.setAll(values, valueByIndex);
-        return values;
     }
 }

@@ -4,6 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.google.common.base.Strings;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
@@ -34,6 +35,7 @@ final class JsonFields {
     /** Reads each field of {@code body}, which must be exactly one JSON object. */
     static void readDocument(byte[] body, FieldReader reader) {
         try (JsonParser parser = Json.MAPPER.createParser(body)) {
+            parser.enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER.mappedFeature());
             parser.nextToken();
             readObject(parser, "the request body", reader);
             if (parser.nextToken() != null) {

@@ -2,6 +2,7 @@ package io.trimfan.root.api;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.primitives.ImmutableDoubleArray;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.column.Column;
 import io.trimfan.core.snapshot.InlineFeatures;
@@ -60,7 +61,8 @@ final class ScoreJsonReader {
         if (feature == null) {
             parser.skipChildren();
         } else if (feature.scope().isPerCandidate()) {
-            columns.add(readColumn(parser, feature));
+            boolean isFloatScalar = feature.isScalar() && feature.type().isFloatingPoint();
+            columns.add(isFloatScalar ? readFloatColumn(parser, feature) : readColumn(parser, feature));
         } else {
             columns.add(Column.of(feature, List.of(ValueJson.readValue(parser, feature))));
         }
@@ -74,5 +76,20 @@ final class ScoreJsonReader {
                 ApiLimits.MAX_ENTITY_COUNT,
                 () -> values.add(ValueJson.readValue(parser, feature)));
         return Column.of(feature, values);
+    }
+
+    /** Equal to {@link #readColumn}, without a string and an object per value. */
+    private static Column readFloatColumn(JsonParser parser, Feature feature) throws IOException {
+        ImmutableDoubleArray.Builder builder = ImmutableDoubleArray.builder();
+        JsonFields.readArray(parser, feature.name(), ApiLimits.MAX_ENTITY_COUNT, () -> {
+            if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+                builder.add(parser.getDoubleValue());
+            } else {
+                FeatureValue value = ValueJson.readValue(parser, feature);
+                builder.add(value.isNull() ? Double.NaN : value.getDouble(0));
+            }
+        });
+        ImmutableDoubleArray values = builder.build();
+        return Column.ofDoubles(feature, Column.Shape.of(values.length(), values.length()), values::get);
     }
 }

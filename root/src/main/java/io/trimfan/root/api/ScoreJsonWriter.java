@@ -1,11 +1,10 @@
 package io.trimfan.root.api;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.StreamWriteFeature;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufOutputStream;
+import io.trimfan.core.Json;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.root.scoring.MissingPartition;
@@ -18,15 +17,21 @@ import java.util.List;
 
 /** Serializes the response of {@code POST /v1/score}. */
 final class ScoreJsonWriter {
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-            .build();
+
     // Estimates for the buffer's first size; it grows if they are too low.
     private static final int BYTES_PER_SCORE = 12;
     private static final int BYTES_PER_REVISION = 22;
     private static final int BYTES_PER_OBJECT = 256;
 
-    private ScoreJsonWriter() {}
+    private final OutputStream output;
+    private final JsonGenerator json;
+    private final byte[] scoreText;
+
+    private ScoreJsonWriter(OutputStream output, JsonGenerator json, int candidateCount) {
+        this.output = output;
+        this.json = json;
+        scoreText = new byte[candidateCount * (FloatFormatter.MAX_LENGTH + 1)];
+    }
 
     /** The caller owns the returned buffer. */
     static ByteBuf writeResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
@@ -36,8 +41,8 @@ final class ScoreJsonWriter {
                 + result.results().size() * (BYTES_PER_OBJECT + candidateCount * BYTES_PER_SCORE));
         OutputStream output = new ByteBufOutputStream(buffer);
         try {
-            try (JsonGenerator json = FACTORY.createGenerator(output)) {
-                writeResult(json, result, debugInputs);
+            try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
+                new ScoreJsonWriter(output, json, candidateCount).writeResult(result, debugInputs);
             }
             return buffer.retain();
         } catch (IOException e) {
@@ -47,14 +52,13 @@ final class ScoreJsonWriter {
         }
     }
 
-    private static void writeResult(JsonGenerator json, ScoreResult result, List<String> debugInputs)
-            throws IOException {
+    private void writeResult(ScoreResult result, List<String> debugInputs) throws IOException {
         json.writeStartObject();
         json.writeStringField("request_id", result.requestId());
         json.writeBooleanField("complete", result.isComplete());
         json.writeArrayFieldStart("results");
         for (PartitionResult partition : result.results()) {
-            writePartition(json, partition);
+            writePartition(partition);
         }
         json.writeEndArray();
         json.writeArrayFieldStart("missing_partitions");
@@ -65,8 +69,8 @@ final class ScoreJsonWriter {
             json.writeEndObject();
         }
         json.writeEndArray();
-        writeRevisions(json, result.snapshot());
-        writeColdStart(json, result);
+        writeRevisions(result.snapshot());
+        writeColdStart(result);
         if (!debugInputs.isEmpty()) {
             json.writeArrayFieldStart("debug_inputs");
             for (String row : debugInputs) {
@@ -77,7 +81,7 @@ final class ScoreJsonWriter {
         json.writeEndObject();
     }
 
-    private static void writePartition(JsonGenerator json, PartitionResult partition) throws IOException {
+    private void writePartition(PartitionResult partition) throws IOException {
         json.writeStartObject();
         json.writeStringField("partition", partition.partition());
         json.writeStringField("model", partition.model());
@@ -85,13 +89,7 @@ final class ScoreJsonWriter {
         json.writeStringField("signature_id", partition.signatureId().toString());
         json.writeStringField("leaf_id", partition.leafId());
         json.writeArrayFieldStart("scores");
-        for (float score : partition.scores()) {
-            if (Float.isNaN(score)) {
-                json.writeNull();
-            } else {
-                json.writeNumber(score);
-            }
-        }
+        writeScores(partition.scores());
         json.writeEndArray();
         json.writeArrayFieldStart("unscored");
         for (Unscored unscored : partition.unscored()) {
@@ -105,17 +103,30 @@ final class ScoreJsonWriter {
         json.writeEndObject();
     }
 
-    private static void writeRevisions(JsonGenerator json, FeatureSnapshot snapshot) throws IOException {
+    // The generator would allocate a string per score, so the elements bypass it.
+    private void writeScores(float[] scores) throws IOException {
+        int length = 0;
+        for (float score : scores) {
+            length = Float.isNaN(score)
+                    ? FloatFormatter.writeText("null", scoreText, length)
+                    : FloatFormatter.writeFloat(score, scoreText, length);
+            scoreText[length++] = ',';
+        }
+        json.flush();
+        output.write(scoreText, 0, length - 1);
+    }
+
+    private void writeRevisions(FeatureSnapshot snapshot) throws IOException {
         json.writeFieldName("user_revision");
-        writeRevision(json, snapshot.user().getRevision(0));
+        writeRevision(snapshot.user().getRevision(0));
         json.writeArrayFieldStart("candidate_revisions");
         for (int index = 0; index < snapshot.getCandidateCount(); index++) {
-            writeRevision(json, snapshot.candidates().getRevision(index));
+            writeRevision(snapshot.candidates().getRevision(index));
         }
         json.writeEndArray();
     }
 
-    private static void writeRevision(JsonGenerator json, long revision) throws IOException {
+    private void writeRevision(long revision) throws IOException {
         if (revision == 0) {
             json.writeNull();
         } else {
@@ -123,7 +134,7 @@ final class ScoreJsonWriter {
         }
     }
 
-    private static void writeColdStart(JsonGenerator json, ScoreResult result) throws IOException {
+    private void writeColdStart(ScoreResult result) throws IOException {
         if (result.isColdStartUser()) {
             json.writeBooleanField("user_cold_start", true);
         }
