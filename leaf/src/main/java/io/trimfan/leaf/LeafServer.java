@@ -13,6 +13,7 @@ import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,6 +24,12 @@ import org.slf4j.LoggerFactory;
 /** A leaf process: connects the model manager and the sessions to the registry, to sockets and to real threads. */
 public final class LeafServer implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(LeafServer.class);
+
+    /**
+     * Twice a root's longest reconnect delay. A rolling restart stops the next replica as soon as this one is ready, so
+     * every root must have connected by then.
+     */
+    private static final Duration RECONNECT_GRACE_PERIOD = Duration.ofSeconds(1);
 
     private final LeafOptions options;
     private final NodeOptions node;
@@ -35,6 +42,7 @@ public final class LeafServer implements AutoCloseable {
     private final RegistryClient registry;
     private volatile @Nullable ModelManager models;
     private volatile @Nullable LeafRecord publishedRecord;
+    private volatile long listenStartNanos;
 
     /** Starts the health endpoints, which report the leaf as not ready. */
     public LeafServer(LeafOptions options) {
@@ -70,6 +78,7 @@ public final class LeafServer implements AutoCloseable {
                 node.bindAddress(),
                 node.credentials().getTls(),
                 () -> new LeafSession(manager, node.credentials(), metrics));
+        listenStartNanos = System.nanoTime();
         Runnable publisher = () -> publishRecord(manager.getState(), node.resolveAdvertisedAddress(port));
         manager.addListener(publisher);
         eventLoops.getSchedulers().getFirst().execute(publisher);
@@ -91,7 +100,9 @@ public final class LeafServer implements AutoCloseable {
 
     private boolean isReady() {
         LeafRecord current = publishedRecord;
-        return current != null && current.ready();
+        return current != null
+                && current.ready()
+                && System.nanoTime() - listenStartNanos > RECONNECT_GRACE_PERIOD.toNanos();
     }
 
     private CompletableFuture<LoadedModel> loadModel(ModelVersion name) {
