@@ -3,6 +3,7 @@ package io.trimfan.cli;
 import io.trimfan.cli.bench.BenchCommand;
 import io.trimfan.cli.catalog.CatalogCommand;
 import io.trimfan.cli.cluster.ClusterCommand;
+import io.trimfan.cli.cluster.DemoCommand;
 import io.trimfan.cli.credentials.CredentialsCommand;
 import io.trimfan.cli.features.FeaturesCommand;
 import io.trimfan.cli.model.ModelCommand;
@@ -27,6 +28,7 @@ public final class Main {
     /** In the order that {@code --help} lists them. */
     private static final Class<?>[] SUBCOMMANDS = {
         // Local clusters
+        DemoCommand.class,
         ClusterCommand.class,
 
         // Features
