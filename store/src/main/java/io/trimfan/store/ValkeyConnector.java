@@ -12,6 +12,7 @@ import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
 import io.lettuce.core.SslOptions;
 import io.lettuce.core.TimeoutOptions;
+import io.lettuce.core.api.StatefulConnection;
 import io.lettuce.core.cluster.ClusterClientOptions;
 import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
@@ -46,12 +47,15 @@ final class ValkeyConnector implements AutoCloseable {
     private static final int THREAD_COUNT = 2;
 
     /**
-     * The bounds of one connection.
+     * The timeouts of one connection.
      *
+     * @param commandTimeout zero for none
      * @param unacknowledgedTimeout how long sent bytes may lack a TCP acknowledgement before the connection is
      *     replaced. Without it, TCP's exponential backoff can double the length of a network outage.
      */
-    record Limits(int maxPendingCommands, Duration commandTimeout, Duration unacknowledgedTimeout) {}
+    record Timeouts(Duration commandTimeout, Duration unacknowledgedTimeout) {}
+
+    record Connection(StatefulConnection<byte[], byte[]> channel, RedisClusterAsyncCommands<byte[], byte[]> commands) {}
 
     private final List<RedisURI> seedUris;
     private final SslOptions sslOptions;
@@ -89,13 +93,14 @@ final class ValkeyConnector implements AutoCloseable {
         return cluster;
     }
 
-    RedisClusterAsyncCommands<byte[], byte[]> openConnection(Limits limits) {
+    Connection openConnection(Timeouts timeouts) {
         if (!cluster) {
             RedisClient client = RedisClient.create(resources, seedUris.getFirst());
             clients.add(client);
-            client.setOptions(createClientOptions(limits));
+            client.setOptions(createClientOptions(timeouts));
 
-            return client.connect(ByteArrayCodec.INSTANCE).async();
+            var connection = client.connect(ByteArrayCodec.INSTANCE);
+            return new Connection(connection, connection.async());
         }
         RedisClusterClient client = RedisClusterClient.create(resources, seedUris);
         clients.add(client);
@@ -104,12 +109,12 @@ final class ValkeyConnector implements AutoCloseable {
                         .enablePeriodicRefresh(TOPOLOGY_REFRESH_PERIOD)
                         .adaptiveRefreshTriggersTimeout(MIN_TOPOLOGY_REFRESH_INTERVAL)
                         .build());
-        configureClient(options, limits);
+        configureClient(options, timeouts);
         client.setOptions(options.build());
 
         StatefulRedisClusterConnection<byte[], byte[]> connection = client.connect(ByteArrayCodec.INSTANCE);
         connectAllNodes(connection);
-        return connection.async();
+        return new Connection(connection, connection.async());
     }
 
     /** Lettuce connects to a node on first use, and rejects commands meanwhile. A node that is down is retried then. */
@@ -121,23 +126,22 @@ final class ValkeyConnector implements AutoCloseable {
         CompletableFuture.allOf(attempts).handle((_, _) -> true).join();
     }
 
-    private ClientOptions createClientOptions(Limits limits) {
+    private ClientOptions createClientOptions(Timeouts timeouts) {
         ClientOptions.Builder options = ClientOptions.builder();
-        configureClient(options, limits);
+        configureClient(options, timeouts);
         return options.build();
     }
 
-    private void configureClient(ClientOptions.Builder options, Limits limits) {
+    private void configureClient(ClientOptions.Builder options, Timeouts timeouts) {
         options.disconnectedBehavior(ClientOptions.DisconnectedBehavior.REJECT_COMMANDS)
                 // A replayed write could merge with other groups than before, under the same revision.
                 .replayFilter(_ -> true)
-                .requestQueueSize(limits.maxPendingCommands())
-                .timeoutOptions(TimeoutOptions.enabled(limits.commandTimeout()))
+                .timeoutOptions(TimeoutOptions.enabled(timeouts.commandTimeout()))
                 .socketOptions(SocketOptions.builder()
                         .connectTimeout(CONNECT_TIMEOUT)
                         .tcpUserTimeout(SocketOptions.TcpUserTimeoutOptions.builder()
                                 .enable()
-                                .tcpUserTimeout(limits.unacknowledgedTimeout())
+                                .tcpUserTimeout(timeouts.unacknowledgedTimeout())
                                 .build())
                         .build())
                 .sslOptions(sslOptions);
@@ -147,8 +151,7 @@ final class ValkeyConnector implements AutoCloseable {
         List<String> failures = new ArrayList<>();
         for (RedisURI seedUri : seedUris) {
             try (RedisClient client = RedisClient.create(resources, seedUri)) {
-                client.setOptions(
-                        createClientOptions(new Limits(Integer.MAX_VALUE, HANDSHAKE_TIMEOUT, HANDSHAKE_TIMEOUT)));
+                client.setOptions(createClientOptions(new Timeouts(HANDSHAKE_TIMEOUT, HANDSHAKE_TIMEOUT)));
                 return client.connect().sync().info("cluster").contains("cluster_enabled:1");
             } catch (RedisException e) {
                 failures.add(

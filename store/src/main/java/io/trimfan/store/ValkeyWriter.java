@@ -12,7 +12,7 @@ import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.StoreBackend.Commit;
-import io.trimfan.store.ValkeyConnector.Limits;
+import io.trimfan.store.ValkeyConnector.Timeouts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 /** Applies changes with a server-side script, which merges groups atomically and without a round trip. */
 final class ValkeyWriter implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final Limits LIMITS = new Limits(2 * FeatureStore.MAX_BATCH_SIZE, TIMEOUT, TIMEOUT);
 
     /** A script blocks the server's readers while it runs, for about 8 microseconds per row. */
     private static final int ROWS_PER_COMMAND = 64;
@@ -49,7 +48,7 @@ final class ValkeyWriter implements AutoCloseable {
     private boolean lastCommitFoundRows;
 
     ValkeyWriter(ValkeyConnector connector, @Nullable Path aofDirectory) {
-        connection = connector.openConnection(LIMITS);
+        connection = connector.openConnection(new Timeouts(TIMEOUT, TIMEOUT)).commands();
         aofSyncer = aofDirectory == null ? null : new AofSyncer(aofDirectory);
         // In a cluster, all keys of a command must be in one hash slot.
         rowsPerCommand = connector.isCluster() ? 1 : ROWS_PER_COMMAND;

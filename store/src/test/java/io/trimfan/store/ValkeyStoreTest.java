@@ -59,7 +59,8 @@ class ValkeyStoreTest extends FeatureStoreContract {
         List<CompletableFuture<Row[]>> fetches = Stream.generate(() -> store.fetchRows(CANDIDATE, new long[] {2}))
                 .limit(3000)
                 .toList();
-        assertFailure(fetches.getLast(), Code.UNAVAILABLE, "size exceeded: 1024");
+        assertFailure(fetches.getLast(), Code.UNAVAILABLE, "has not answered 1024 reads");
+        assertFailure(fetches.get(1023), Code.UNAVAILABLE, "Timeout");
         server.sendSignal("CONT");
 
         assertThat(awaitRow(1).getRevision()).isEqualTo(revision);

@@ -5,6 +5,7 @@ import static io.trimfan.microbench.store.StoreMeasurement.IDS_PER_FETCH;
 import static io.trimfan.microbench.store.StoreMeasurement.ROW_COUNT;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.Lists;
 import io.lettuce.core.KeyValue;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.api.StatefulRedisConnection;
@@ -35,7 +36,8 @@ public final class FetchDesignMeasurement {
         MGET,
         MGET_ON_FOUR_CONNECTIONS,
         MGET_WITHOUT_KEY_VALUES,
-        PIPELINED_GET,
+        PIPELINED_MGET_OF_16,
+PIPELINED_GET,
         HASH_PER_ENTITY
     }
 
@@ -51,8 +53,7 @@ public final class FetchDesignMeasurement {
                 for (Design design : Design.values()) {
                     int connectionCount = design == Design.MGET_ON_FOUR_CONNECTIONS ? connections.size() : 1;
                     String result = OpenLoop.runOperations(
-                            FETCHES_PER_SECOND,
-                            5,
+                            FETCHES_PER_SECOND, 4,
                             servers,
                             random -> fetchRows(
                                             design,
@@ -95,7 +96,8 @@ public final class FetchDesignMeasurement {
                         .dispatch(
                                 CommandType.MGET, new ValueListOutput<>(CODEC), new CommandArgs<>(CODEC).addKeys(keys))
                         .thenApply(rows -> !rows.contains(null));
-            case PIPELINED_GET ->
+            case PIPELINED_MGET_OF_16 -> sendPipeline(connection, CommandType.MGET, keys, () -> new ValueListOutput<>(CODEC)).thenApply(replies -> replies.noneMatch(rows -> rows.contains(null)));
+case PIPELINED_GET ->
                 sendPipeline(connection, CommandType.GET, keys, () -> new ValueOutput<>(CODEC))
                         .thenApply(rows -> rows.allMatch(Objects::nonNull));
             case HASH_PER_ENTITY ->
@@ -109,10 +111,7 @@ public final class FetchDesignMeasurement {
             CommandType type,
             byte[][] keys,
             Supplier<CommandOutput<byte[], byte[], T>> outputFactory) {
-        List<AsyncCommand<byte[], byte[], T>> commands = Arrays.stream(keys)
-                .map(key -> new AsyncCommand<>(
-                        new Command<>(type, outputFactory.get(), new CommandArgs<>(CODEC).addKey(key))))
-                .toList();
+        List<AsyncCommand<byte[], byte[], T>> commands = Lists.partition(List.of(keys), type == CommandType.MGET ? 16 : 1).stream().map(partition -> new AsyncCommand<>(new Command<>(type, outputFactory.get(), new CommandArgs<>(CODEC).addKeys(partition)))).toList();
         connection.dispatch(commands);
         return commands.getLast().thenApply(_ -> commands.stream().map(AsyncCommand::join));
     }
