@@ -11,6 +11,13 @@
 
   <dependencies>
     <dependency>
+      <!-- LocalCluster starts nodes through the CLI's main class. -->
+      <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>io.trimfan</groupId>
       <artifactId>trimfan-bench</artifactId>
       <version>${project.version}</version>

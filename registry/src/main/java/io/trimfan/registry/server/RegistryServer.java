@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToDoubleFunction;
 import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
@@ -154,6 +156,21 @@ public final class RegistryServer implements AutoCloseable {
                 .register(metrics);
         Gauge.builder("trimfan.registry.leader", () -> peer.getPeerState() == QuorumPeer.ServerState.LEADING ? 1 : 0)
                 .register(metrics);
+        Gauge.builder(
+                        "trimfan.registry.connections",
+                        () -> readServerGauge(peer, ZooKeeperServer::getNumAliveConnections))
+                .register(metrics);
+        Gauge.builder(
+                        "trimfan.registry.data.bytes",
+                        () -> readServerGauge(
+                                peer,
+                                server -> server.getZKDatabase().getDataTree().cachedApproximateDataSize()))
+                .register(metrics);
         return metrics;
+    }
+
+    private static double readServerGauge(GatedQuorumPeer peer, ToDoubleFunction<ZooKeeperServer> gauge) {
+        ZooKeeperServer server = peer.getActiveServer();
+        return server == null ? Double.NaN : gauge.applyAsDouble(server);
     }
 }
