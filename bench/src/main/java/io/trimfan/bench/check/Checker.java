@@ -32,7 +32,7 @@ public final class Checker {
     final RequestGenerator requests;
     final RowIndex rows;
     final VersionTimeline timeline;
-    final ReferenceRow.Layout layout;
+    final RowBlock.Layout layout;
     /** By model index and version. */
     final Table<Integer, String, ReferenceModel> models;
 
@@ -47,7 +47,7 @@ public final class Checker {
         ModelGenerator generator = new ModelGenerator(dataset);
         List<GeneratedFeature> features = new ArrayList<>(dataset.getFeatures());
         history.versions().forEach(derivation -> features.addAll(generator.deriveVersion(derivation)));
-        layout = new ReferenceRow.Layout(features);
+        layout = new RowBlock.Layout(features);
         models = ImmutableTable.copyOf(
                 Tables.transformValues(generator.copyVersions(), spec -> new ReferenceModel(spec, layout)));
     }

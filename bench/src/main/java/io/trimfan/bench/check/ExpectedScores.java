@@ -4,137 +4,144 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
-import io.trimfan.bench.check.ReferenceRow.Group;
+import io.trimfan.bench.check.RowBlock.Group;
 import io.trimfan.bench.check.RowIndex.RowVersion;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedRequest;
 import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What each given model version must return for one request, at the row revisions that its response names. */
 final class ExpectedScores {
-    private static final class Column {
-        final ReferenceModel model;
+    private static final class Expectation {
         final float[] scores;
         float prefix;
-        long unscoredRowBits;
+        long requiredBits;
 
-        Column(ReferenceModel model, int candidateCount) {
-            this.model = model;
+        Expectation(int candidateCount) {
             scores = new float[candidateCount];
         }
     }
 
     private final Dataset dataset;
-    private final ReferenceRow row;
-    private final List<Group> groups;
-    private final boolean[] presentByGroup;
-    private final Map<ReferenceModel, Column> columns;
+    private final GeneratedRequest request;
+    private final @Nullable RowVersion userRow;
+    private final List<@Nullable RowVersion> candidateRows;
+    private final RowBlock block;
+    private final long[] presentRowsByGroup;
+    private final Map<ReferenceModel, Expectation> expectations;
+    private long unionBits;
 
     /** A null row is one for which the response names no revision. */
     ExpectedScores(
             Dataset dataset,
-            ReferenceRow.Layout layout,
+            RowBlock.Layout layout,
             Set<ReferenceModel> models,
             GeneratedRequest request,
             @Nullable RowVersion userRow,
             List<@Nullable RowVersion> candidateRows) {
         this.dataset = dataset;
-        row = new ReferenceRow(layout);
+        this.request = request;
+        this.userRow = userRow;
+        this.candidateRows = candidateRows;
+        block = new RowBlock(layout);
+        presentRowsByGroup = new long[layout.getGroups().size()];
+        expectations = Maps.toMap(models, _ -> new Expectation(candidateRows.size()));
+
         Set<Integer> readGroups = models.stream()
                 .flatMap(model -> model.getGroups().stream())
                 .map(Group::index)
                 .collect(toSet());
-        groups = layout.getGroups().stream()
+        List<Group> groups = layout.getGroups().stream()
                 .filter(group -> group.name().equals(Feature.DEFAULT_GROUP) || readGroups.contains(group.index()))
                 .toList();
-        presentByGroup = new boolean[layout.getGroups().size()];
-        columns = Maps.toMap(models, model -> new Column(model, candidateRows.size()));
-
-        loadStored(Scope.USER, request.userId(), userRow);
-        loadInline(Scope.CONTEXT, request, 0);
-        columns.values()
-                .forEach(column -> column.prefix = column.model.getScorer().computePrefix(row));
-        for (int index = 0; index < candidateRows.size(); index++) {
-            loadStored(Scope.CANDIDATE, request.candidateIds().get(index), candidateRows.get(index));
-            loadInline(Scope.PAIR, request, index);
-            for (Column column : columns.values()) {
-                scoreRow(column, index);
-            }
+        loadRows(groups, false, 0, 1);
+        expectations.forEach((model, expectation) -> {
+            expectation.prefix = model.getScorer().computePrefix(block);
+            expectation.requiredBits = countRequiredBits(model, false, RowBlock.FIRST_ROW);
+        });
+        for (int first = 0; first < candidateRows.size(); first += RowBlock.MAX_ROW_COUNT) {
+            scoreBlock(groups, first, Math.min(RowBlock.MAX_ROW_COUNT, candidateRows.size() - first));
         }
     }
 
-    /** Returns one score per candidate, which is NaN if a feature that the model reads is absent. */
-    float[] copyScores(ReferenceModel model) {
-        return requireNonNull(columns.get(model)).scores.clone();
+    /** Returns one score per candidate, which is NaN if a feature that the model reads is absent. Not a copy. */
+    float[] getScores(ReferenceModel model) {
+        return requireNonNull(expectations.get(model)).scores;
     }
 
     /** Returns the required bytes of the user, the context and the candidates that {@code model} can score. */
     long getRequiredBytes(ReferenceModel model) {
-        long bitCount = countLoadedBits(model.getSlots()) - requireNonNull(columns.get(model)).unscoredRowBits;
-        return Math.ceilDiv(bitCount, Byte.SIZE);
+        return Math.ceilDiv(requireNonNull(expectations.get(model)).requiredBits, Byte.SIZE);
     }
 
     /** Returns the required bytes of a model that reads every feature. */
     long getUnionBytes() {
-        return Math.ceilDiv(
-                groups.stream()
-                        .mapToLong(group -> countLoadedBits(group.slots()))
-                        .sum(),
-                Byte.SIZE);
+        return Math.ceilDiv(unionBits, Byte.SIZE);
     }
 
-    private long countLoadedBits(List<ReferenceRow.Slot> slots) {
-        long bitCount = 0;
-        for (ReferenceRow.Slot slot : slots) {
-            bitCount += row.getTotalRequiredBits(slot);
-        }
-        return bitCount;
+    private void scoreBlock(List<Group> groups, int firstIndex, int rowCount) {
+        loadRows(groups, true, firstIndex, rowCount);
+        float[] sums = new float[rowCount];
+        expectations.forEach((model, expectation) -> {
+            long scorableRows = -1;
+            for (Group group : model.getGroups()) {
+                long presentRows = presentRowsByGroup[group.index()];
+                if (group.scope().isPerCandidate() || presentRows == 0) {
+                    scorableRows &= presentRows;
+                }
+            }
+            Arrays.fill(sums, expectation.prefix);
+            model.getScorer().addTerms(block, sums);
+            for (int row = 0; row < rowCount; row++) {
+                expectation.scores[firstIndex + row] = ((scorableRows >>> row) & 1) != 0 ? sums[row] : Float.NaN;
+            }
+            expectation.requiredBits += countRequiredBits(model, true, scorableRows);
+        });
     }
 
-    private void loadStored(Scope scope, long id, @Nullable RowVersion version) {
+    private long countRequiredBits(ReferenceModel model, boolean perCandidate, long rows) {
+        return model.getGroups().stream()
+                .filter(group -> group.scope().isPerCandidate() == perCandidate)
+                .mapToLong(group -> block.countRequiredBits(group.slots(), rows))
+                .sum();
+    }
+
+    private void loadRows(List<Group> groups, boolean perCandidate, int firstIndex, int rowCount) {
         for (Group group : groups) {
-            if (group.scope() != scope) {
+            if (group.scope().isPerCandidate() != perCandidate) {
                 continue;
             }
-            presentByGroup[group.index()] = false;
-            if (version != null && version.mayHaveGroup(group.name())) {
-                loadGroup(group, id, version.getGeneration(group.name()));
+            // An absent row gets the values of seed 0, and its score is discarded.
+            long[] rowSeeds = new long[rowCount];
+            long presentRows = 0;
+            for (int row = 0; row < rowCount; row++) {
+                OptionalLong rowSeed = findRowSeed(group, firstIndex + row);
+                rowSeeds[row] = rowSeed.orElse(0);
+                presentRows |= rowSeed.isPresent() ? 1L << row : 0;
             }
+            block.loadGroup(group, rowSeeds);
+            presentRowsByGroup[group.index()] = presentRows;
+            unionBits += block.countRequiredBits(group.slots(), presentRows);
         }
     }
 
-    private void loadInline(Scope scope, GeneratedRequest request, int rowIndex) {
-        for (Group group : groups) {
-            if (group.scope() == scope) {
-                loadGroup(group, request.number(), rowIndex);
-            }
-        }
+    private OptionalLong findRowSeed(Group group, int index) {
+        return switch (group.scope()) {
+            case USER -> findStoredRowSeed(group, request.userId(), userRow);
+            case CANDIDATE -> findStoredRowSeed(group, request.candidateIds().get(index), candidateRows.get(index));
+            case CONTEXT, PAIR -> OptionalLong.of(dataset.getRowSeed(group.scope(), request.number(), index));
+        };
     }
 
-    private void loadGroup(Group group, long id, int variant) {
-        row.loadGroup(group, dataset.getRowSeed(group.scope(), id, variant));
-        presentByGroup[group.index()] = true;
-    }
-
-    private void scoreRow(Column column, int index) {
-        boolean scorable = true;
-        for (Group group : column.model.getGroups()) {
-            scorable &= presentByGroup[group.index()];
-        }
-        if (scorable) {
-            column.scores[index] = column.model.getScorer().scoreRow(row, column.prefix);
-            return;
-        }
-        column.scores[index] = Float.NaN;
-        column.unscoredRowBits += column.model.getGroups().stream()
-                .filter(group -> group.scope().isPerCandidate() && presentByGroup[group.index()])
-                .flatMap(group -> group.slots().stream())
-                .mapToLong(row::getRequiredBits)
-                .sum();
+    private OptionalLong findStoredRowSeed(Group group, long id, @Nullable RowVersion row) {
+        return row != null && row.mayHaveGroup(group.name())
+                ? OptionalLong.of(dataset.getRowSeed(group.scope(), id, row.getGeneration(group.name())))
+                : OptionalLong.empty();
     }
 }

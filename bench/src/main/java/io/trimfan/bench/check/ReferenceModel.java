@@ -14,10 +14,10 @@ final class ReferenceModel {
     private final ScalarScorer scorer;
     private final Signature signature;
     private final String signatureId;
-    private final List<ReferenceRow.Slot> slots;
-    private final List<ReferenceRow.Group> groups;
+    private final List<RowBlock.Slot> slots;
+    private final List<RowBlock.Group> groups;
 
-    ReferenceModel(ModelSpec spec, ReferenceRow.Layout layout) {
+    ReferenceModel(ModelSpec spec, RowBlock.Layout layout) {
         scorer = switch (spec) {
             case LinearSpec linear -> new ScalarLinearScorer(linear, layout);
             case TreeSpec trees -> new ScalarTreeScorer(trees, layout);
@@ -25,9 +25,9 @@ final class ReferenceModel {
         signature = spec.getSignature();
         signatureId = signature.getId().toString();
         slots = signature.getFeatures().stream().map(layout::getSlot).toList();
-        Set<ReferenceRow.Slot> readSlots = Set.copyOf(slots);
+        Set<RowBlock.Slot> readSlots = Set.copyOf(slots);
         groups = layout.getGroups().stream()
-                .map(group -> new ReferenceRow.Group(
+                .map(group -> new RowBlock.Group(
                         group.index(),
                         group.scope(),
                         group.name(),
@@ -49,12 +49,12 @@ final class ReferenceModel {
         return signature.findFeature(name);
     }
 
-    List<ReferenceRow.Slot> getSlots() {
+    List<RowBlock.Slot> getSlots() {
         return slots;
     }
 
     /** Returns the groups that the model reads, each with only the slots that it reads. */
-    List<ReferenceRow.Group> getGroups() {
+    List<RowBlock.Group> getGroups() {
         return groups;
     }
 }

@@ -86,7 +86,7 @@ final class ResponseCheck {
         ExpectedScores expected =
                 new ExpectedScores(checker.dataset, checker.layout, models, request, userRow, candidateRows);
         for (Answer answer : answers) {
-            checkScores(answer, expected.copyScores(answer.model()));
+            checkScores(answer, expected.getScores(answer.model()));
             long byteCount = expected.getRequiredBytes(answer.model());
             tally.requiredBytesByPartition().put(answer.result().getPartition(), byteCount);
             requiredBytes += byteCount;

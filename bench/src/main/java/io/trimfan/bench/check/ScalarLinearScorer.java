@@ -5,72 +5,66 @@ import io.trimfan.core.catalog.Feature;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Adds a linear model's products one by one in float32, in canonical feature order. */
+/** Adds a linear model's products one by one, in canonical feature order. */
 final class ScalarLinearScorer implements ScalarScorer {
-    private sealed interface Term {
-        float addTo(float sum, ReferenceRow row);
-    }
-
-    private record ElementTerm(int elementIndex, float weight, float nullValue) implements Term {
-        @Override
-        public float addTo(float sum, ReferenceRow row) {
-            float value = row.getElement(elementIndex);
-            return sum + weight * (Float.isNaN(value) ? nullValue : value);
-        }
-    }
-
-    private record ListTerm(ReferenceRow.Slot slot, LinearSpec.Term spec) implements Term {
-        @Override
-        public float addTo(float sum, ReferenceRow row) {
-            long[] ids = row.getList(slot);
-            if (ids == null) {
-                return sum + spec.nullValue();
-            }
-            for (long id : ids) {
-                sum += spec.weights()[Math.floorMod(id, spec.weights().length)];
-            }
-            return sum;
-        }
-    }
+    private record Term(RowBlock.Slot slot, LinearSpec.Term spec) {}
 
     private final float bias;
-    private final Term[] requestTerms;
-    private final Term[] candidateTerms;
+    private final List<Term> requestTerms = new ArrayList<>();
+    private final List<Term> candidateTerms = new ArrayList<>();
 
-    ScalarLinearScorer(LinearSpec spec, ReferenceRow.Layout layout) {
-        List<Term> perRequest = new ArrayList<>();
-        List<Term> perCandidate = new ArrayList<>();
+    ScalarLinearScorer(LinearSpec spec, RowBlock.Layout layout) {
+        bias = spec.bias();
         for (LinearSpec.Term term : spec.terms()) {
             Feature definition = term.feature().getDefinition();
-            ReferenceRow.Slot slot = layout.getSlot(definition);
-            List<Term> terms = definition.scope().isPerCandidate() ? perCandidate : perRequest;
-            if (definition.list()) {
-                terms.add(new ListTerm(slot, term));
+            List<Term> terms = definition.scope().isPerCandidate() ? candidateTerms : requestTerms;
+            terms.add(new Term(layout.getSlot(definition), term));
+        }
+    }
+
+    @Override
+    public float computePrefix(RowBlock block) {
+        float[] sum = {bias};
+        requestTerms.forEach(term -> addTerm(term, block, sum));
+        return sum[0];
+    }
+
+    @Override
+    public void addTerms(RowBlock block, float[] sums) {
+        candidateTerms.forEach(term -> addTerm(term, block, sums));
+    }
+
+    private static void addTerm(Term term, RowBlock block, float[] sums) {
+        if (term.spec().feature().getDefinition().list()) {
+            addBucketWeights(term, block, sums);
+        } else {
+            addProducts(term, block, sums);
+        }
+    }
+
+    private static void addProducts(Term term, RowBlock block, float[] sums) {
+        long nullRows = block.getNullRows(term.slot());
+        float nullValue = term.spec().nullValue();
+        float[] weights = term.spec().weights();
+        for (int element = 0; element < weights.length; element++) {
+            float weight = weights[element];
+            int offset = term.slot().getElementOffset(element);
+            for (int row = 0; row < sums.length; row++) {
+                sums[row] += weight * (((nullRows >>> row) & 1) != 0 ? nullValue : block.getValue(offset, row));
+            }
+        }
+    }
+
+    private static void addBucketWeights(Term term, RowBlock block, float[] sums) {
+        float[] weights = term.spec().weights();
+        for (int row = 0; row < sums.length; row++) {
+            if (((block.getNullRows(term.slot()) >>> row) & 1) != 0) {
+                sums[row] += term.spec().nullValue();
             } else {
-                for (int index = 0; index < term.weights().length; index++) {
-                    terms.add(new ElementTerm(slot.firstElement() + index, term.weights()[index], term.nullValue()));
+                for (long id : block.getList(term.slot(), row)) {
+                    sums[row] += weights[Math.floorMod(id, weights.length)];
                 }
             }
         }
-        bias = spec.bias();
-        requestTerms = perRequest.toArray(Term[]::new);
-        candidateTerms = perCandidate.toArray(Term[]::new);
-    }
-
-    @Override
-    public float computePrefix(ReferenceRow row) {
-        return addTerms(bias, requestTerms, row);
-    }
-
-    @Override
-    public float scoreRow(ReferenceRow row, float prefix) {
-        return addTerms(prefix, candidateTerms, row);
-    }
-
-    private static float addTerms(float sum, Term[] terms, ReferenceRow row) {
-        for (Term term : terms) {
-            sum = term.addTo(sum, row);
-        }
-        return sum;
     }
 }

@@ -1,9 +1,10 @@
 package io.trimfan.bench.check;
 
-/** Scores one row at a time from a model's specification. Immutable. */
+/** Scores from a model's specification, one float32 operation at a time. Immutable. */
 sealed interface ScalarScorer permits ScalarLinearScorer, ScalarTreeScorer {
     /** Returns the accumulator before the first term that depends on the candidate. */
-    float computePrefix(ReferenceRow row);
+    float computePrefix(RowBlock block);
 
-    float scoreRow(ReferenceRow row, float prefix);
+    /** Adds the remaining terms to {@code sums}, which has one accumulator per row. */
+    void addTerms(RowBlock block, float[] sums);
 }

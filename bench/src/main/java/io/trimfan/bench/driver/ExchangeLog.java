@@ -12,19 +12,22 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** The file through which a driver passes its exchanges to the checker. A thread of its own does the writing. */
 public final class ExchangeLog implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
     private static final int BUFFER_SIZE = 1 << 18;
-    private static final int MAX_QUEUED_EXCHANGES = 1 << 16;
+    private static final int MAX_QUEUED_BYTES = 256 << 20;
+    private static final int EXCHANGE_OVERHEAD_BYTES = 128;
     private static final double WRITE_INTERVAL_SECONDS = 0.02;
 
-    private final BlockingQueue<Exchange> queue = new ArrayBlockingQueue<>(MAX_QUEUED_EXCHANGES);
+    private final Queue<Exchange> queue = new ConcurrentLinkedQueue<>();
+    private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
     private final CompletableFuture<?> writer;
     private volatile boolean closed;
 
@@ -53,9 +56,18 @@ public final class ExchangeLog implements AutoCloseable {
 
     /** Thread-safe. Blocks only if the disk is far behind. {@link #close} reports a failed write. */
     void addExchange(Exchange exchange) {
-        while (!queue.offer(exchange) && !writer.isDone()) {
+        while (!freeBytes.tryAcquire(estimateSize(exchange))) {
+            if (writer.isDone()) {
+                return;
+            }
             BenchClock.sleepFor(WRITE_INTERVAL_SECONDS);
         }
+        queue.add(exchange);
+    }
+
+    private static int estimateSize(Exchange exchange) {
+        return Math.min(
+                EXCHANGE_OVERHEAD_BYTES + exchange.digest().strippedResponse().size(), MAX_QUEUED_BYTES);
     }
 
     // Polling spares the event loops a wake-up system call per response.
@@ -69,6 +81,7 @@ public final class ExchangeLog implements AutoCloseable {
                     BenchClock.sleepFor(WRITE_INTERVAL_SECONDS);
                 } else {
                     exchange.writeTo(output);
+                    freeBytes.release(estimateSize(exchange));
                 }
             }
             output.flush();

@@ -19,6 +19,7 @@ public final class GeneratedFeature {
     private final Feature definition;
     private final long streamOffset;
     private final double nullFraction;
+    private final long nullThreshold;
     private final double meanListLength;
     private final double logContinueProbability;
 
@@ -26,6 +27,7 @@ public final class GeneratedFeature {
         this.definition = definition;
         this.nullFraction = nullFraction;
         this.meanListLength = meanListLength;
+        nullThreshold = (long) (nullFraction * 0x1p63);
         streamOffset = Seeds.deriveSeed(0, definition.name());
         logContinueProbability = StrictMath.log(meanListLength / (meanListLength + 1));
     }
@@ -53,7 +55,12 @@ public final class GeneratedFeature {
     }
 
     public boolean isNull(long rowSeed) {
-        return nullFraction > 0 && getUniform(rowSeed, NULL_INDEX) < nullFraction;
+        return nullThreshold > 0 && getNullBit(rowSeed) == 1;
+    }
+
+    /** Returns 1 if the value is null and otherwise 0, without a branch. */
+    public long getNullBit(long rowSeed) {
+        return ((getBits(rowSeed, NULL_INDEX) >>> 1) - nullThreshold) >>> (Long.SIZE - 1);
     }
 
     /** Returns the number of elements of a non-null value. */
@@ -61,7 +68,8 @@ public final class GeneratedFeature {
         if (!definition.list()) {
             return definition.getElementCount();
         }
-        double length = StrictMath.log(1 - getUniform(rowSeed, LENGTH_INDEX)) / logContinueProbability;
+        double uniform = (double) (getBits(rowSeed, LENGTH_INDEX) >>> 11) * 0x1p-53;
+        double length = StrictMath.log(1 - uniform) / logContinueProbability;
         return Math.min((int) length, Feature.MAX_LIST_LENGTH);
     }
 
@@ -87,10 +95,6 @@ public final class GeneratedFeature {
         return definition.type().isFloatingPoint()
                 ? (float) getDouble(rowSeed, elementIndex)
                 : (float) getLong(rowSeed, elementIndex);
-    }
-
-    private double getUniform(long rowSeed, int index) {
-        return (double) (getBits(rowSeed, index) >>> 11) * 0x1p-53;
     }
 
     private long getBits(long rowSeed, int index) {
