@@ -21,6 +21,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>

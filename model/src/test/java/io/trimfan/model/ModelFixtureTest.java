@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.PayloadBuilder;
 import io.trimfan.model.importer.ModelImporter;
 import io.trimfan.model.offline.FileScorer;
 import io.trimfan.model.testing.ModelFixture;
+import io.trimfan.model.vector.CompiledModel;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -40,5 +43,15 @@ class ModelFixtureTest {
         Catalog catalog = fixture.readCatalog();
         fixture.assertRawScores(FileScorer.scoreFile(model.withLink(Link.IDENTITY), catalog, fixture.getRowsFile()));
         fixture.assertPredictions(FileScorer.scoreFile(model, catalog, fixture.getRowsFile()));
+    }
+
+    @Test
+    void vectorScorerEqualsLibrary() throws IOException {
+        ColumnBatch batch = PayloadBuilder.buildBatch(model.getSignature(), fixture.readRows());
+        float[] scores = new float[batch.getRowCount()];
+        CompiledModel.compile(model.withLink(Link.IDENTITY)).createScorer().scoreBatch(batch, scores);
+        fixture.assertRawScores(scores);
+        CompiledModel.compile(model).createScorer().scoreBatch(batch, scores);
+        fixture.assertPredictions(scores);
     }
 }

@@ -9,10 +9,14 @@ import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.importer.ModelFormat;
 import io.trimfan.model.importer.ModelImporter;
 import io.trimfan.model.tree.InputEncoding;
+import io.trimfan.model.tree.TreeInput;
 import io.trimfan.model.tree.TreeNode;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -28,8 +32,9 @@ final class InspectCommand implements Callable<Integer> {
             String link,
             @Nullable TreeSummary trees) {}
 
-    /** {@code recodedFeatures} are those whose values the model replaces with the category codes of training. */
-    private record TreeSummary(int count, int leafCount, int maxDepth, List<String> recodedFeatures) {}
+    /** A feature in {@code categoryValues} must hold the training data's categories, one in {@code categoryCodes} the numbers that the library trained on. */
+    private record TreeSummary(
+            int count, int leafCount, int maxDepth, List<String> categoryValues, List<String> categoryCodes) {}
 
     @Mixin
     private ModelFileOptions files;
@@ -54,16 +59,36 @@ final class InspectCommand implements Callable<Integer> {
 
     private static TreeSummary summarizeTrees(TreeEnsemble ensemble) {
         List<TreeNode> trees = ensemble.trees();
-        List<Feature> features = ensemble.getSignature().getFeatures();
+        Predicate<TreeInput> isRecoded = input -> input.encoding() instanceof InputEncoding.CategoryCodes;
+        BitSet categoricalInputs = new BitSet();
+        trees.forEach(tree -> collectCategoricalInputs(tree, categoricalInputs));
         return new TreeSummary(
                 trees.size(),
                 trees.stream().mapToInt(TreeNode::countLeaves).sum(),
                 trees.stream().mapToInt(TreeNode::computeDepth).max().orElse(0),
-                ensemble.inputs().stream()
-                        .filter(input -> input.encoding() instanceof InputEncoding.CategoryCodes)
-                        .map(input -> features.get(input.featureIndex()).name())
-                        .distinct()
-                        .toList());
+                listFeatureNames(ensemble, ensemble.inputs().stream().filter(isRecoded)),
+                listFeatureNames(
+                        ensemble,
+                        categoricalInputs.stream()
+                                .mapToObj(ensemble.inputs()::get)
+                                .filter(isRecoded.negate())));
+    }
+
+    private static void collectCategoricalInputs(TreeNode node, BitSet inputIndexes) {
+        if (node instanceof TreeNode.Split split) {
+            if (split instanceof TreeNode.CategoricalSplit) {
+                inputIndexes.set(split.inputIndex());
+            }
+            collectCategoricalInputs(split.left(), inputIndexes);
+            collectCategoricalInputs(split.right(), inputIndexes);
+        }
+    }
+
+    private static List<String> listFeatureNames(Model model, Stream<TreeInput> inputs) {
+        List<Feature> features = model.getSignature().getFeatures();
+        return inputs.map(input -> features.get(input.featureIndex()).name())
+                .distinct()
+                .toList();
     }
 
     private void printSummary(Summary summary, List<Feature> features) {
@@ -73,10 +98,10 @@ final class InspectCommand implements Callable<Integer> {
         if (trees != null) {
             output.printLine(
                     "Trees:      %d (%d leaves, maximum depth %d)", trees.count(), trees.leafCount(), trees.maxDepth());
-            if (!trees.recodedFeatures().isEmpty()) {
-                output.printLine(
-                        "Recoded:    %s (store categories, not codes)", String.join(", ", trees.recodedFeatures()));
-            }
+            trees.categoryValues()
+                    .forEach(name -> output.printLine("Category:   %s (store the category's value)", name));
+            trees.categoryCodes()
+                    .forEach(name -> output.printLine("Category:   %s (store the code used in training)", name));
         }
         output.printLine(
                 "Signature:  %s (%d features)%n",

@@ -24,7 +24,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "publish", description = "Store an immutable version of a model, with its derived signature.")
 final class PublishCommand implements Callable<Integer> {
-    private record Result(String model, String version, SignatureId signatureId, int featureCount, String sha256) {}
+    private record Result(
+            String model,
+            String version,
+            SignatureId signatureId,
+            int featureCount,
+            String sha256,
+            int verifiedRowCount) {}
 
     @Parameters(index = "0", paramLabel = "NAME", description = "The name of the model.")
     private String model;
@@ -39,6 +45,9 @@ final class PublishCommand implements Callable<Integer> {
     private String version;
 
     @Mixin
+    private VerifyOptions verification;
+
+    @Mixin
     private ClusterOption cluster;
 
     @Mixin
@@ -50,12 +59,24 @@ final class PublishCommand implements Callable<Integer> {
         try (RegistryClient client = cluster.connectRegistry()) {
             Catalog catalog = new CatalogAdmin(client).getCatalog();
             Model importedModel = ModelImporter.importModel(content, catalog);
+            int verifiedRowCount = verification.verifyModel(importedModel, catalog);
             Signature signature = importedModel.getSignature();
             ModelManifest manifest = new ModelAdmin(client)
                     .publishVersion(new ModelArtifact(model, version, content, signature), ReasonOption.getUser());
             output.printResult(
-                    new Result(model, version, signature.getId(), manifest.featureCount(), manifest.sha256()),
-                    () -> output.printLine("Published %s version %s with signature %s.", model, version, signature));
+                    new Result(
+                            model,
+                            version,
+                            signature.getId(),
+                            manifest.featureCount(),
+                            manifest.sha256(),
+                            verifiedRowCount),
+                    () -> output.printLine(
+                            "Published %s version %s with signature %s%s.",
+                            model,
+                            version,
+                            signature,
+                            verifiedRowCount == 0 ? "" : ", verified on %d rows".formatted(verifiedRowCount)));
         }
         return ExitCode.OK;
     }

@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * {@link #build} renumbers.
  */
 final class EnsembleBuilder {
-    static final int MAX_NODE_COUNT = 5_000_000;
+    static final int MAX_NODE_COUNT = 8_000_000;
     static final int MAX_CATEGORY_COUNT = 20_000_000;
 
     private record ColumnInput(String columnName, InputEncoding encoding) {}

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.google.common.collect.Lists;
 import io.trimfan.core.Json;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +61,22 @@ record XgboostDocument(int[] version, Learner learner) {
     record Categories(List<ColumnCategories> enc) {}
 
     /** With {@code offsets}, the categories are strings and {@code values} holds their bytes. */
-    record ColumnCategories(@JsonSetter(nulls = AS_EMPTY) int[] offsets, List<JsonNode> values) {}
+    record ColumnCategories(
+            @JsonSetter(nulls = AS_EMPTY) int type,
+            @JsonSetter(nulls = AS_EMPTY) int[] offsets,
+            List<JsonNode> values) {
+        private static final int UINT16_TYPE = 12;
+        private static final int UINT32_TYPE = 14;
+
+        /** Returns the categories, or none if they are strings. UBJSON holds unsigned integers as signed ones. */
+        List<JsonNode> getIntegerCategories() {
+            if (type == UINT16_TYPE || type == UINT32_TYPE) {
+                long mask = type == UINT16_TYPE ? 0xffffL : 0xffff_ffffL;
+                return Lists.transform(values, value -> LongNode.valueOf(value.asLong() & mask));
+            }
+            return offsets.length == 0 ? values : List.of();
+        }
+    }
 
     record Tree(
             int[] leftChildren,

@@ -8,6 +8,7 @@ import static io.trimfan.model.importer.Numbers.checkSingleOutput;
 import static io.trimfan.model.importer.Numbers.parseInt;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Floats;
@@ -17,7 +18,6 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.importer.XgboostDocument.Booster;
 import io.trimfan.model.importer.XgboostDocument.BoosterModel;
-import io.trimfan.model.importer.XgboostDocument.ColumnCategories;
 import io.trimfan.model.importer.XgboostDocument.Learner;
 import io.trimfan.model.importer.XgboostDocument.Parameters;
 import io.trimfan.model.importer.XgboostDocument.Tree;
@@ -206,9 +206,9 @@ final class XgboostImporter {
             return InputEncoding.Numeric.IDENTITY;
         }
         checkLength(model.cats().enc().size(), columnCount, "cats.enc");
-        ColumnCategories categories = model.cats().enc().get(column);
-        return categories.offsets().length == 0 && CategoryLists.requiresEncoding(categories.values())
-                ? CategoryLists.createEncoding(name, categories.values())
+        List<JsonNode> categories = model.cats().enc().get(column).getIntegerCategories();
+        return CategoryLists.requiresEncoding(categories)
+                ? CategoryLists.createEncoding(name, categories)
                 : InputEncoding.Numeric.IDENTITY;
     }
 }

@@ -11,6 +11,7 @@ import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.Model;
 import io.trimfan.model.ReferenceScorer;
 import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.TreeNode;
 import java.util.Map;
 import java.util.stream.DoubleStream;
@@ -77,6 +78,22 @@ class LightGbmImporterTest {
     @Test
     void readsWindowsLineEndings() {
         assertThat(importText(MODEL.replace("\n", "\r\n"))).isEqualTo(importText(MODEL));
+    }
+
+    @Test
+    void assignsPandasCategoriesByTrainingRange() {
+        String model = MODEL.replace("null", "[[7, 8, 9]]");
+        assertThat(importEncoding(model.replace("[0:1] [0:1]", "-1:0:1:2 -1:0:1")))
+                .isInstanceOf(InputEncoding.CategoryCodes.class);
+        assertThat(importEncoding(model.replace("[0:1] [0:1]", "-1:0:1 -1:0:1:2")))
+                .isEqualTo(InputEncoding.Numeric.IDENTITY);
+        assertThat(importEncoding(model.replace("[0:1] [0:1]", "[0:1] none")))
+                .isEqualTo(InputEncoding.Numeric.IDENTITY);
+        assertRefused(model.replace("[0:1] [0:1]", "-1:0:1 [0:2]"), "may belong to column 0 or 1");
+    }
+
+    private static InputEncoding importEncoding(String model) {
+        return ((TreeEnsemble) importText(model)).inputs().getFirst().encoding();
     }
 
     @Test

@@ -1,0 +1,93 @@
+package io.trimfan.systemtest.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.trimfan.core.Json;
+import io.trimfan.systemtest.Cli;
+import io.trimfan.systemtest.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the shell commands in the example's README, as they are written there. */
+class LearningToRankExampleTest {
+    private static final Path PROJECT_DIRECTORY = Path.of("..");
+    private static final Path EXAMPLE_DIRECTORY = PROJECT_DIRECTORY.resolve("examples/learning-to-rank");
+    private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
+
+    // The function runs the classes under test. bin/trimfan would start a second build inside this one.
+    private static final String SCRIPT_PREAMBLE = """
+            set -euo pipefail
+            java_command=("$@")
+            trimfan() { "${java_command[@]}" "$@"; }
+            """;
+
+    private record PartitionScores(String partition, String version, List<Float> scores) {}
+
+    @TempDir
+    Path temporaryDirectory;
+
+    @AfterEach
+    void stopRemainingCluster() throws IOException {
+        try (Stream<Path> directories = Files.list(temporaryDirectory)) {
+            directories
+                    .filter(directory -> Files.exists(directory.resolve("cluster.yaml")))
+                    .forEach(directory -> Cli.runCommand("cluster", "stop", "--directory", directory)
+                            .assertSuccess());
+        }
+    }
+
+    @Test
+    void commandsDeployCanaryAndRollBack() throws IOException, InterruptedException {
+        List<PartitionScores> results = runReadmeCommands()
+                .lines()
+                .filter(line -> line.startsWith("{\"partition\""))
+                .map(line -> Json.parse(line.getBytes(UTF_8), PartitionScores.class, "output line"))
+                .toList();
+
+        assertThat(Lists.partition(results, 2))
+                .as("versions in each response")
+                .map(response ->
+                        response.stream().map(PartitionScores::version).sorted().collect(joining(",")))
+                .containsExactly("1,1", "1,2", "1,1");
+        for (PartitionScores result : results) {
+            List<String> predictions =
+                    Files.readAllLines(EXAMPLE_DIRECTORY.resolve("predictions-" + result.version() + ".txt"));
+            assertThat(result.scores())
+                    .isEqualTo(predictions.stream().limit(3).map(Float::valueOf).toList());
+        }
+    }
+
+    private String runReadmeCommands() throws IOException, InterruptedException {
+        String commands = SHELL_BLOCK
+                .matcher(Files.readString(EXAMPLE_DIRECTORY.resolve("README.md")))
+                .results()
+                .map(block -> block.group(1))
+                .collect(joining());
+        Path outputFile = temporaryDirectory.resolve("output.log");
+        ProcessBuilder builder = new ProcessBuilder("bash", "-c", SCRIPT_PREAMBLE + commands, "example")
+                .directory(PROJECT_DIRECTORY.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(outputFile.toFile());
+        builder.command().addAll(Cli.createProcessBuilder().command());
+        builder.environment().put("TMPDIR", temporaryDirectory.toString());
+        Process shell = builder.start();
+        if (!shell.waitFor(TestCluster.TIMEOUT.multipliedBy(5))) {
+            shell.descendants().forEach(ProcessHandle::destroyForcibly);
+            shell.destroyForcibly();
+        }
+        int exitCode = shell.waitFor();
+        String output = Files.readString(outputFile);
+        assertThat(exitCode).as("exit code; output:%n%s", output).isZero();
+        return output;
+    }
+}
