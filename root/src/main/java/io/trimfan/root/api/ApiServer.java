@@ -48,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
                         "/v1/entities/delete",
                         Role.WRITE,
                         (_, codec) -> writeHandler.admitDelete(codec)));
+        StatusGauges.registerGauges(service, registry);
         AtomicBoolean draining = new AtomicBoolean();
         OperatorRoutes operatorRoutes =
                 new OperatorRoutes(service, () -> !draining.get() && service.isReady(), authorizer, registry);

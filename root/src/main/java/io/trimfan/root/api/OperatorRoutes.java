@@ -89,7 +89,7 @@ record OperatorRoutes(
                 .build();
         grpcService.routes().stream()
                 .filter(route -> route.patternString().startsWith("/grpc."))
-                .forEach(route -> builder.service(route, grpcService));
+                .forEach(route -> builder.route().addRoute(route).build(grpcService));
         // Many clients know only v1alpha, whose messages are the same on the wire.
         builder.service(GrpcService.builder()
                 .addService(

@@ -21,7 +21,10 @@ import io.grpc.stub.ClientCalls;
 import io.trimfan.api.v1.FeaturesGrpc;
 import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.Json;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.Revision;
 import io.trimfan.root.scoring.RootStatus;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +48,19 @@ class OperatorRoutesTest extends AbstractApiTest {
         byte[] json = api.fetchPath("/v1/status").body().getBytes(UTF_8);
 
         assertThat(Json.parse(json, RootStatus.class, "status")).isEqualTo(api.service.status);
+    }
+
+    @Test
+    void gaugesCountUnavailablePartitionsAndUnconvergedLeaves() {
+        assertThat(api.fetchPath("/metrics").body())
+                .contains("trimfan_root_unavailable_partitions 1.0", "trimfan_root_unconverged_leaves 0.0");
+
+        RootStatus before = api.service.status;
+        List<Deployment> rolledBack =
+                List.of(new Deployment("r0", new Revision(1, 2), "7", null, List.of(), List.of()));
+        api.service.status =
+                new RootStatus("r0", "c1", true, true, before.traffic(), before.partitions(), rolledBack, List.of());
+        assertThat(api.fetchPath("/metrics").body()).contains("trimfan_root_unconverged_leaves 1.0");
     }
 
     @Test

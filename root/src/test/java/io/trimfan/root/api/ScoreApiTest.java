@@ -38,6 +38,10 @@ class ScoreApiTest extends AbstractApiTest {
     private static final SignatureId SIGNATURE_ID =
             FakeScoringService.CATALOG.getUnionSignature().getId();
 
+    private static final ScoreRequest LARGE_REQUEST = ScoreRequest.newBuilder()
+            .addAllCandidateIds(Collections.nCopies(5_000, 1L))
+            .build();
+
     @Test
     void jsonResponseListsScoresAndEverythingMissing() {
         String body = api.postJson("/v1/score", """
@@ -158,20 +162,35 @@ class ScoreApiTest extends AbstractApiTest {
         CompletableFuture<Void> gate = new CompletableFuture<>();
         Future<ScoreResponse> admitted = startBlockedCall(gate);
         api.service.overloaded = true;
-        ScoreRequest request = ScoreRequest.newBuilder()
-                .addAllCandidateIds(Collections.nCopies(5_000, 1L))
-                .build();
 
         // Several times the connection's flow-control window.
         List<Future<ScoreResponse>> refused =
-                Stream.generate(() -> startCall(request)).limit(1_000).toList();
+                Stream.generate(() -> startCall(LARGE_REQUEST)).limit(1_000).toList();
         for (Future<ScoreResponse> call : refused) {
             assertThatThrownBy(call::get).hasMessageContaining("RESOURCE_EXHAUSTED: the root is overloaded");
         }
         gate.complete(null);
         assertThat(admitted.get().getResultsCount()).isOne();
         api.service.overloaded = false;
-        assertThat(api.callScore(request).getResultsCount()).isOne();
+        assertThat(api.callScore(LARGE_REQUEST).getResultsCount()).isOne();
+    }
+
+    @Test
+    void cancellationsDoNotCloseConnection() throws Exception {
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        Future<ScoreResponse> admitted = startBlockedCall(gate);
+        List<Future<ScoreResponse>> cancelled =
+                Stream.generate(() -> startCall(LARGE_REQUEST)).limit(1_000).toList();
+        await().atMost(TIMEOUT).until(() -> api.service.queries.size() > cancelled.size());
+        api.service.responder = query -> CompletableFuture.completedFuture(FakeScoringService.createResult(query));
+
+        for (Future<ScoreResponse> call : cancelled) {
+            call.cancel(true);
+            startCall(LARGE_REQUEST).cancel(true);
+        }
+        assertThat(api.callScore(REQUEST).getResultsCount()).isOne();
+        gate.complete(null);
+        assertThat(admitted.get().getResultsCount()).isOne();
     }
 
     @Test

@@ -1,0 +1,79 @@
+# Run with: promtool test rules deploy/prometheus/alerts.test.yaml
+rule_files: [alerts.yaml]
+tests:
+  # Below every threshold, no alert fires.
+  - interval: 1m
+    input_series:
+      - series: trimfan_root_responses_total{instance="r0"}
+        values: 0+1000x10
+      - series: trimfan_root_refused_requests_total{instance="r0"}
+        values: 0+0x10
+      - series: trimfan_api_late_responses_total{instance="r0"}
+        values: 0+0x10
+      - series: trimfan_api_partial_responses_total{instance="r0"}
+        values: 0+0x10
+      - series: trimfan_root_candidates_total{model="click",version="1"}
+        values: 0+1000x10
+      - series: trimfan_root_unscored_candidates_total{model="click",version="1",reason="FETCH_FAILED"}
+        values: 0+9x10
+      - series: trimfan_root_unconverged_leaves{instance="r0"}
+        values: 0+0x10
+      - series: trimfan_root_registry_connected{instance="r0"}
+        values: 1+0x10
+      - series: trimfan_root_unavailable_partitions{instance="r0"}
+        values: 0+0x10
+      - series: trimfan_registry_serving{instance="registry-1"}
+        values: 1+0x10
+      - series: trimfan_leaf_protocol_errors_total{instance="p0-0"}
+        values: 0+0x10
+      - series: trimfan_leaf_rejections_total{instance="p0-0",reason="SIGNATURE_MISMATCH"}
+        values: 0+0x8 1 1
+      - series: trimfan_leaf_scored_requests_total{instance="p0-0",model="click",version="1"}
+        values: 0+10x10
+      - series: trimfan_leaf_required_bytes_total{instance="p0-0"}
+        values: 0+100000x10
+      - series: trimfan_leaf_received_bytes_total{instance="p0-0"}
+        values: 0+109000x10
+    promql_expr_test:
+      - expr: count(group by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 10m
+        exp_samples: []
+
+  # Above every threshold, each of the ten alerts fires.
+  - interval: 1m
+    input_series:
+      - series: trimfan_root_responses_total{instance="r0"}
+        values: 0+1000x10
+      - series: trimfan_root_refused_requests_total{instance="r0"}
+        values: 0+2x10
+      - series: trimfan_api_late_responses_total{instance="r0"}
+        values: 0+2x10
+      - series: trimfan_api_partial_responses_total{instance="r0"}
+        values: 0+2x10
+      - series: trimfan_root_candidates_total{model="click",version="1"}
+        values: 0+1000x10
+      - series: trimfan_root_unscored_candidates_total{model="click",version="1",reason="FETCH_FAILED"}
+        values: 0+11x10
+      - series: trimfan_root_unconverged_leaves{instance="r0"}
+        values: 1+0x10
+      - series: trimfan_root_registry_connected{instance="r0"}
+        values: 1+0x10
+      - series: trimfan_root_unavailable_partitions{instance="r0"}
+        values: 1+0x10
+      - series: trimfan_registry_serving{instance="registry-1"}
+        values: 0+0x10
+      - series: trimfan_leaf_protocol_errors_total{instance="p0-0"}
+        values: 0+1x10
+      - series: trimfan_leaf_rejections_total{instance="p0-0",reason="SIGNATURE_MISMATCH"}
+        values: 0+1x10
+      - series: trimfan_leaf_scored_requests_total{instance="p0-0",model="click",version="1"}
+        values: 0+10x10
+      - series: trimfan_leaf_required_bytes_total{instance="p0-0"}
+        values: 0+100000x10
+      - series: trimfan_leaf_received_bytes_total{instance="p0-0"}
+        values: 0+111000x10
+    promql_expr_test:
+      - expr: count(group by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{}', value: 10}

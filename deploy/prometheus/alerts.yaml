@@ -1,0 +1,87 @@
+# Alert rules for trimfan. docs/monitoring.md explains the metrics and what to do about each alert.
+groups:
+  - name: trimfan-promises
+    rules:
+      # Promise 1: every score is exact. Checksums keep a corrupt frame from becoming a wrong score.
+      - alert: TrimfanCorruptFrames
+        expr: >-
+          increase(trimfan_root_protocol_errors_total[10m]) > 0
+          or increase(trimfan_leaf_protocol_errors_total[10m]) > 0
+        labels: {severity: warning, promise: "1"}
+        annotations:
+          summary: "{{ $labels.instance }} discarded corrupt or malformed frames."
+
+      # Promise 2: no leaf scores without a feature that it requires. A rollout should need no resend.
+      - alert: TrimfanSignatureRejections
+        expr: rate(trimfan_leaf_rejections_total{reason="SIGNATURE_MISMATCH"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning, promise: "2"}
+        annotations:
+          summary: "{{ $labels.instance }} keeps rejecting payloads with another signature."
+
+      - alert: TrimfanUnscoredCandidates
+        expr: >-
+          sum by (model, version, reason) (rate(trimfan_root_unscored_candidates_total[2m]))
+          / on (model, version) group_left
+          sum by (model, version) (rate(trimfan_root_candidates_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical, promise: "2"}
+        annotations:
+          summary: "{{ $labels.model }} version {{ $labels.version }} leaves over 1% unscored: {{ $labels.reason }}."
+
+      # Promise 3: inside the deadline, a response covers all partitions or lists the missing ones.
+      - alert: TrimfanLateResponses
+        expr: sum(rate(trimfan_api_late_responses_total[2m])) / sum(rate(trimfan_root_responses_total[2m])) > 0.001
+        for: 2m
+        labels: {severity: critical, promise: "3"}
+        annotations:
+          summary: Over 0.1% of responses miss their deadline.
+
+      - alert: TrimfanMissingPartitions
+        expr: sum(rate(trimfan_api_partial_responses_total[2m])) / sum(rate(trimfan_root_responses_total[2m])) > 0.001
+        for: 2m
+        labels: {severity: critical, promise: "3"}
+        annotations:
+          summary: Over 0.1% of responses list a missing partition.
+
+      # Promise 4: a leaf receives at most 1.1 times its required bytes, if those average 1 KB or more.
+      - alert: TrimfanExcessBytes
+        expr: >-
+          rate(trimfan_leaf_received_bytes_total[2m]) / rate(trimfan_leaf_required_bytes_total[2m]) > 1.1
+          and rate(trimfan_leaf_required_bytes_total[2m])
+          >= 1024 * sum without (model, version) (rate(trimfan_leaf_scored_requests_total[2m]))
+        for: 5m
+        labels: {severity: warning, promise: "4"}
+        annotations:
+          summary: "{{ $labels.instance }} receives over 1.1 times its required bytes."
+
+      # Promise 5: a rollback takes effect within 30 seconds. A root without the registry cannot judge that.
+      - alert: TrimfanRolloutNotConverged
+        expr: max(trimfan_root_unconverged_leaves and trimfan_root_registry_connected == 1) > 0
+        for: 30s
+        labels: {severity: critical, promise: "5"}
+        annotations:
+          summary: Leaves have served another version than their deployment selects for 30 seconds.
+
+  - name: trimfan-causes
+    rules:
+      - alert: TrimfanPartitionUnavailable
+        expr: max(trimfan_root_unavailable_partitions) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A root has no healthy replica of a partition.
+
+      - alert: TrimfanOverload
+        expr: sum(rate(trimfan_root_refused_requests_total[2m])) / sum(rate(trimfan_root_responses_total[2m])) > 0.001
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Roots refuse over 0.1% of requests.
+
+      - alert: TrimfanRegistryUnreachable
+        expr: min(trimfan_root_registry_connected) == 0 or min(trimfan_registry_serving) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A root has lost the registry, or a registry member is not serving.

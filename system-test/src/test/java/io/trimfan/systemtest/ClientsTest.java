@@ -1,0 +1,234 @@
+package io.trimfan.systemtest;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Joiner;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.Json;
+import io.trimfan.core.snapshot.UnscoredReason;
+import io.trimfan.core.testing.Programs;
+import io.trimfan.node.Role;
+import io.trimfan.root.scoring.MissingPartition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the documented commands, the example clients and the alert rules against the cluster of examples/clients. */
+class ClientsTest {
+    private static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
+    private static final Path EXAMPLE = REPOSITORY.resolve("examples/clients");
+    private static final String REQUEST = """
+            {"user_id":42,"candidate_ids":[17,99,18],"deadline_ms":10000,"debug":true,
+             "features":{"hour_of_day":13,"author_affinity":[0.9,0.5,0.1]}}""";
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.start(3, spec -> spec.replicaCount(1));
+        cluster.runCommand("catalog", "apply", EXAMPLE.resolve("catalog.json"));
+        cluster.runCommand("features", "load", EXAMPLE.resolve("candidates.jsonl"), "--scope=candidate");
+        Map.of("click", "p0,p1", "share", "p2").forEach((model, partitions) -> {
+            cluster.runCommand("model", "publish", model, EXAMPLE.resolve(model + ".json"), "--version=1");
+            cluster.runCommand("model", "deploy", model, "--version=1", "--partitions", partitions);
+        });
+        waitForResultCount(3);
+    }
+
+    @Test
+    void documentedCurlAndGrpcurlCommandsWork() throws Exception {
+        Programs.assumeOnPath("curl");
+        Programs.assumeOnPath("grpcurl");
+        List<JsonNode> outputs = new ArrayList<>();
+        for (String command : findMatches("docs/api.md", "(?s)```sh\n(.*?)```")) {
+            outputs.add(Json.MAPPER.readTree(runProgram(Map.of("ROOT", getRootAddress()), "bash", "-c", command)));
+        }
+
+        assertThat(outputs).hasSize(5);
+        assertThat(outputs.subList(0, 2)).allSatisfy(response -> {
+            assertThat(response.at("/results/0/scores/0").floatValue()).isEqualTo(0.38f);
+            assertThat(response.at("/results/0/unscored/0/reason").asText()).isEqualTo("ENTITY_NOT_FOUND");
+        });
+        assertThat(outputs.getLast().path("deleted_count").asInt())
+                .as("entities written by %s", outputs)
+                .isEqualTo(4);
+    }
+
+    @Test
+    void javaExampleBlendsScores() throws Exception {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+        assertRankings(() -> runProgram(
+                Map.of("CLASSPATH", System.getProperty("java.class.path")),
+                java,
+                "examples/clients/BlendScores.java",
+                getRootAddress()));
+    }
+
+    @Test
+    void pythonExampleTypeChecksAndBlendsScores(@TempDir Path stubs) throws Exception {
+        String python = System.getenv("TRIMFAN_TEST_PYTHON");
+        Programs.assumeInstalled(
+                python != null,
+                "TRIMFAN_TEST_PYTHON does not name a Python with grpcio-tools, mypy and types-protobuf");
+        Map<String, String> environment = Map.of("PYTHONPATH", stubs.toString(), "MYPYPATH", stubs.toString());
+        String script = "examples/clients/blend_scores.py";
+        runProgram(
+                environment,
+                python,
+                "-m",
+                "grpc_tools.protoc",
+                "-Iapi/src/main/proto",
+                "trimfan/v1/scoring.proto",
+                "--python_out=" + stubs,
+                "--pyi_out=" + stubs,
+                "--grpc_python_out=" + stubs);
+        runProgram(
+                environment,
+                python,
+                "-m",
+                "mypy",
+                "--strict",
+                "--allow-untyped-calls",
+                "--follow-imports=silent",
+                "--cache-dir=" + stubs.resolve("cache"),
+                script);
+
+        assertRankings(() -> runProgram(environment, python, script, getRootAddress()));
+    }
+
+    @Test
+    void debugInputsReproduceScoresOffline(@TempDir Path directory) {
+        JsonNode response = cluster.scoreJson(REQUEST);
+        Path rows = cluster.writeFile("rows.jsonl", Joiner.on('\n').join(response.get("debug_inputs")));
+
+        assertThat(response.get("results")).hasSize(3).allSatisfy(result -> {
+            Path model = directory.resolve(result.get("partition").asText());
+            cluster.runCommand(
+                    "model",
+                    "download",
+                    result.get("model").asText(),
+                    "--version",
+                    result.get("version").asText(),
+                    "--output",
+                    model);
+            JsonNode offline = Cli.runCommand(
+                            "model",
+                            "score",
+                            model,
+                            "--catalog",
+                            EXAMPLE.resolve("catalog.json"),
+                            "--input",
+                            rows,
+                            "--json")
+                    .assertSuccess()
+                    .parseJson();
+            assertThat(offline.get("scores")).isEqualTo(result.get("scores"));
+        });
+    }
+
+    @Test
+    void rootSeesItsOwnWritesAndDeletionsAtOnce() {
+        String request = """
+                {"user_id":1,"candidate_ids":[500],"deadline_ms":10000,"partitions":["p0"],"features":{"hour_of_day":0}}""";
+        for (int ctr = 1; ctr <= 3; ctr++) {
+            JsonNode written = TestCluster.parseJson(cluster.sendPost(
+                    "r0",
+                    "/v1/features/write",
+                    Role.WRITE,
+                    "{\"scope\":\"candidate\",\"rows\":[{\"id\":500,\"ctr_7d\":%d}]}".formatted(ctr)));
+            JsonNode response = cluster.scoreJson(request);
+            assertThat(response.at("/results/0/scores/0").floatValue()).isEqualTo(2f * ctr);
+            assertThat(response.get("candidate_revisions")).isEqualTo(written.get("revisions"));
+        }
+        cluster.sendPost("r0", "/v1/entities/delete", Role.WRITE, "{\"scope\":\"candidate\",\"ids\":[500]}");
+        assertThat(cluster.scoreJson(request).at("/results/0/unscored/0/reason").asText())
+                .isEqualTo("ENTITY_NOT_FOUND");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deploy/prometheus/alerts.yaml", "docs/monitoring.md"})
+    void everyNamedMetricExists(String file) throws IOException {
+        String unknownModel = "{\"user_id\":1,\"candidate_ids\":[1],\"models\":[\"unknown\"]}";
+        assertThat(cluster.sendPost("r0", "/v1/score", Role.SCORE, unknownModel).body())
+                .contains("INVALID_ARGUMENT");
+        String metrics = Stream.of("r0", "p0-0", "registry-1")
+                .map(nodeId -> cluster.sendGet(nodeId, "/metrics").body())
+                .collect(joining());
+
+        assertThat(findMatches(file, "(trimfan_\\w+)"))
+                .isNotEmpty()
+                .allMatch(name -> metrics.contains("# TYPE " + name + " "));
+    }
+
+    @Test
+    void alertRulesFireOnlyAboveTheirThresholds() throws Exception {
+        Programs.assumeOnPath("promtool");
+
+        assertThat(runProgram(Map.of(), "promtool", "test", "rules", "deploy/prometheus/alerts.test.yaml"))
+                .contains("SUCCESS");
+    }
+
+    @Test
+    void apiReferenceListsEveryReason() throws IOException {
+        List<String> reasons = Stream.concat(
+                        Stream.of(UnscoredReason.values()), Stream.of(MissingPartition.Reason.values()))
+                .map(Object::toString)
+                .toList();
+
+        assertThat(findMatches("docs/api.md", "\n\\| `([A-Z_]+)` ")).containsExactlyInAnyOrderElementsOf(reasons);
+    }
+
+    private static void assertRankings(Callable<String> client) throws Exception {
+        assertThat(client.call()).isEqualTo("18 0.6725\n17 0.3975\n99 0.2500\n");
+        cluster.getProcesses().killNode("p2-0");
+        try {
+            waitForResultCount(2);
+            assertThat(client.call()).as("ranking without the share model").isEqualTo("18 0.8800\n17 0.3800\n");
+        } finally {
+            cluster.getProcesses().restartNode("p2-0");
+            waitForResultCount(3);
+        }
+    }
+
+    private static void waitForResultCount(int resultCount) {
+        await().atMost(TestCluster.TIMEOUT)
+                .untilAsserted(() ->
+                        assertThat(cluster.scoreJson(REQUEST).get("results")).hasSize(resultCount));
+    }
+
+    private static String getRootAddress() {
+        return cluster.getProcesses().getNode("r0").address().toString();
+    }
+
+    private static List<String> findMatches(String file, String regex) throws IOException {
+        return Pattern.compile(regex)
+                .matcher(Files.readString(REPOSITORY.resolve(file)))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    @CanIgnoreReturnValue
+    private static String runProgram(Map<String, String> environment, String... command) throws Exception {
+        ProcessBuilder builder = new ProcessBuilder(command).directory(REPOSITORY.toFile());
+        builder.environment().putAll(environment);
+        return Programs.runProgram(builder);
+    }
+}
