@@ -9,6 +9,10 @@
   <artifactId>trimfan-model</artifactId>
   <description>Model importers, scalar reference scorers and vector scorers.</description>
 
+  <properties>
+    <leaf.options>@../launcher/src/main/resources/jvm/leaf.options</leaf.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.trimfan</groupId>
@@ -26,6 +30,31 @@
 
   <build>
     <plugins>
+      <plugin>
+        <!-- The scorers are tested as a leaf compiles them, at each vector width. -->
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration><argLine>${leaf.options}</argLine></configuration>
+        <executions>
+          <execution>
+            <id>256-bit-vectors</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>${leaf.options} -XX:+IgnoreUnrecognizedVMOptions -XX:UseAVX=2</argLine>
+              <includes><include>**/CompiledModelTest.java</include></includes>
+              <reportNameSuffix>256-bit-vectors</reportNameSuffix>
+            </configuration>
+          </execution>
+          <execution>
+            <id>128-bit-vectors</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>${leaf.options} -XX:MaxVectorSize=16</argLine>
+              <includes><include>**/CompiledModelTest.java</include></includes>
+              <reportNameSuffix>128-bit-vectors</reportNameSuffix>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

@@ -185,6 +185,16 @@ public final class ColumnBatch {
         return mask & getPresenceBits(firstBits[column] + (long) wordIndex * Long.SIZE);
     }
 
+    /** Returns the presence bits of all nullable columns, then at least one arbitrary word. Do not modify it. */
+    public long[] getPresenceWords() {
+        return presenceWords;
+    }
+
+    /** Returns the index in {@link #getPresenceWords} of a nullable column's first bit. */
+    public long getFirstPresenceBit(int featureIndex) {
+        return firstBits[columnByFeature[featureIndex]];
+    }
+
     /** Returns a copy of the value that candidate {@code row} sees. It takes time linear in {@code row}. */
     public FeatureValue getValue(int featureIndex, int row) {
         Objects.checkIndex(row, rowCount);

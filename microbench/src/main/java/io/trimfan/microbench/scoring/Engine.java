@@ -27,7 +27,8 @@ import java.util.function.BiConsumer;
 public enum Engine {
     /** What a leaf runs, including the validation of the payload. */
     DEFAULT,
-    BITSET,
+    SCAN,
+    INDEX,
     TRAVERSAL,
     GATHER,
     BLEND,
@@ -42,7 +43,7 @@ public enum Engine {
         float[] scores = new float[Math.ceilDiv(rowCount, LANE_COUNT) * LANE_COUNT];
         return switch (this) {
             case DEFAULT -> createPayloadSession(model, CompiledModel.compile(model), scores);
-            case BITSET, TRAVERSAL ->
+            case SCAN, INDEX, TRAVERSAL ->
                 createPayloadSession(
                         model, CompiledModel.compile((TreeEnsemble) model, TreeAlgorithm.valueOf(name())), scores);
             case GATHER ->

@@ -12,7 +12,6 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.ValueType;
-import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.Model;
@@ -63,10 +62,12 @@ record ScoringCase(Model model, ScoringCase.RowSource rowSource) {
                         Collectors.collectingAndThen(Collectors.toList(), RowPacker::new)));
         Model model = ModelImporter.importModel(spec.toArtifact(), GeneratedFeature.toCatalog(spec.getFeatures()));
         return new ScoringCase(model, (requestIndex, candidateIndex) -> {
-            List<PackedGroup> groups = new ArrayList<>();
-            packers.forEach((scope, packer) -> groups.add(packer.packRow(
-                    dataset.getRowSeed(scope, scope.isPerCandidate() ? candidateIndex : requestIndex, 0))));
-            return Row.of(1, groups).toValues();
+            Map<String, FeatureValue> values = new HashMap<>();
+            packers.forEach((scope, packer) -> {
+                long rowSeed = dataset.getRowSeed(scope, scope.isPerCandidate() ? candidateIndex : requestIndex, 0);
+                values.putAll(Row.of(1, List.of(packer.packRow(rowSeed))).toValues());
+            });
+            return values;
         });
     }
 

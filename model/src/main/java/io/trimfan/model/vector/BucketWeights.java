@@ -1,5 +1,7 @@
 package io.trimfan.model.vector;
 
+import java.lang.foreign.MemorySegment;
+
 /** The weights of an ID list, indexed by {@code floorMod(id, bucketCount)} without a division or a branch. */
 final class BucketWeights {
     private final float[] weights;
@@ -9,6 +11,15 @@ final class BucketWeights {
         // The reciprocal of 1 does not fit in a signed long. Two equal buckets are equivalent.
         weights = bucketWeights.length == 1 ? new float[] {bucketWeights[0], bucketWeights[0]} : bucketWeights;
         reciprocal = Long.divideUnsigned(-1L, weights.length);
+    }
+
+    /** Returns {@code initialSum} plus the weights of the {@code length} IDs at {@code offset}, added in order. */
+    float addList(MemorySegment payload, long offset, int length, float initialSum) {
+        float sum = initialSum;
+        for (int index = 0; index < length; index++) {
+            sum += getWeight(payload.get(Elements.LONG, offset + (long) index * Long.BYTES));
+        }
+        return sum;
     }
 
     float getWeight(long id) {

@@ -23,7 +23,8 @@ import jdk.incubator.vector.ShortVector;
 final class CompareKernels {
     private CompareKernels() {}
 
-    static void compareBytes(MemorySegment segment, long offset, long flip, long bound, long[] matches, int wordCount) {
+    static void compareBytes(MemorySegment column, long offset, long flip, long bound, long[] matches, int wordCount) {
+        MemorySegment segment = NativeSegments.TYPE.cast(column);
         ByteVector flips = ByteVector.broadcast(BYTES, (byte) flip);
         ByteVector bounds = ByteVector.broadcast(BYTES, (byte) bound);
         for (int word = 0; word < wordCount; word++) {
@@ -37,8 +38,8 @@ final class CompareKernels {
         }
     }
 
-    static void compareShorts(
-            MemorySegment segment, long offset, long flip, long bound, long[] matches, int wordCount) {
+    static void compareShorts(MemorySegment column, long offset, long flip, long bound, long[] matches, int wordCount) {
+        MemorySegment segment = NativeSegments.TYPE.cast(column);
         ShortVector flips = ShortVector.broadcast(SHORTS, (short) flip);
         ShortVector bounds = ShortVector.broadcast(SHORTS, (short) bound);
         for (int word = 0; word < wordCount; word++) {
@@ -52,7 +53,8 @@ final class CompareKernels {
         }
     }
 
-    static void compareInts(MemorySegment segment, long offset, long flip, long bound, long[] matches, int wordCount) {
+    static void compareInts(MemorySegment column, long offset, long flip, long bound, long[] matches, int wordCount) {
+        MemorySegment segment = NativeSegments.TYPE.cast(column);
         IntVector flips = IntVector.broadcast(INTS, (int) flip);
         IntVector bounds = IntVector.broadcast(INTS, (int) bound);
         for (int word = 0; word < wordCount; word++) {
@@ -66,15 +68,21 @@ final class CompareKernels {
         }
     }
 
-    static void compareLongs(MemorySegment segment, long offset, long flip, long bound, long[] matches, int wordCount) {
+    static void compareLongs(MemorySegment column, long offset, long flip, long bound, long[] matches, int wordCount) {
+        MemorySegment segment = NativeSegments.TYPE.cast(column);
         LongVector flips = LongVector.broadcast(LONGS, flip);
         LongVector bounds = LongVector.broadcast(LONGS, bound);
         for (int word = 0; word < wordCount; word++) {
             long bits = 0;
             for (int bit = 0; bit < Long.SIZE; bit += LONGS.length()) {
                 long vectorOffset = offset + ((long) word * Long.SIZE + bit) * Long.BYTES;
-                LongVector elements = LongVector.fromMemorySegment(LONGS, segment, vectorOffset, LITTLE_ENDIAN);
-                bits |= elements.lanewise(XOR, flips).compare(GT, bounds).toLong() << bit;
+                LongVector elements = LongVector.fromMemorySegment(LONGS, segment, vectorOffset, LITTLE_ENDIAN)
+                        .lanewise(XOR, flips);
+                long laneBits = Species.HAS_LONG_LANE_OPERATIONS
+                        ? elements.compare(GT, bounds).toLong()
+                        : Bitsets.compareGreater(elements.lane(0), bound)
+                                | (Bitsets.compareGreater(elements.lane(1), bound) << 1);
+                bits |= laneBits << bit;
             }
             matches[word] = bits;
         }

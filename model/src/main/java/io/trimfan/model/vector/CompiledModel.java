@@ -2,80 +2,107 @@ package io.trimfan.model.vector;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.column.ColumnBatch;
-import io.trimfan.core.column.PayloadBuilder;
-import io.trimfan.core.column.RandomValues;
 import io.trimfan.model.LinearModel;
 import io.trimfan.model.Model;
 import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.tree.Precision;
+import java.util.EnumMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** A model in the form that the columnar scorers read. It is immutable, and all threads share it. */
 public final class CompiledModel {
-    private final Signature signature;
-    private final Supplier<BatchScorer> scorerFactory;
+    /** The model compiled for one scorer class. */
+    private record Variant(Supplier<BatchScorer> scorerFactory, WarmUp warmUp) {}
 
-    private CompiledModel(Model model, Supplier<BatchScorer> scorerFactory) {
+    private final Signature signature;
+
+    /** Element {@code i} scores batches of at least {@code 2^i} rows, unless a later element does. */
+    private final List<Variant> variants;
+
+    private CompiledModel(Model model, List<Variant> variants) {
         this.signature = model.getSignature();
-        this.scorerFactory = scorerFactory;
+        this.variants = variants;
     }
 
+    /** Compiles {@code model}. An ensemble uses the algorithm with the lowest estimated cost at each batch size. */
     public static CompiledModel compile(Model model) {
         return switch (model) {
             case LinearModel linear -> {
                 LinearTerm[] terms = LinearTerm.compileTerms(linear);
-                yield new CompiledModel(model, () -> new LinearScorer(terms, linear.bias(), linear.link()));
+                Variant variant =
+                        new Variant(() -> new LinearScorer(terms, linear.bias(), linear.link()), WarmUp.LINEAR);
+                yield new CompiledModel(model, List.of(variant));
             }
-            case TreeEnsemble ensemble ->
-                compile(
-                        ensemble,
-                        BitsetTrees.supportsEnsemble(ensemble) ? TreeAlgorithm.BITSET : TreeAlgorithm.TRAVERSAL);
+            case TreeEnsemble ensemble -> {
+                Map<TreeAlgorithm, Variant> compiled = new EnumMap<>(TreeAlgorithm.class);
+                List<Variant> variants = TreeCosts.selectAlgorithms(ensemble).stream()
+                        .map(algorithm -> compiled.computeIfAbsent(algorithm, _ -> compileTrees(ensemble, algorithm)))
+                        .toList();
+                yield new CompiledModel(model, variants);
+            }
         };
     }
 
     /** Compiles {@code ensemble} for one algorithm at all batch sizes, to test or measure that algorithm. */
     public static CompiledModel compile(TreeEnsemble ensemble, TreeAlgorithm algorithm) {
-        return switch (algorithm) {
-            case BITSET -> {
-                checkArgument(BitsetTrees.supportsEnsemble(ensemble), "algorithm=BITSET requires constant leaves");
-                BitsetTrees trees = new BitsetTrees(ensemble);
-                yield new CompiledModel(ensemble, () -> new BitsetTreeScorer(ensemble, trees));
-            }
-            case TRAVERSAL -> {
-                TraversalTrees trees = new TraversalTrees(ensemble);
-                yield new CompiledModel(ensemble, () -> new TraversalTreeScorer(ensemble, trees));
-            }
-        };
+        checkArgument(algorithm.supportsEnsemble(ensemble), "algorithm=%s does not support linear leaves", algorithm);
+        return new CompiledModel(ensemble, List.of(compileTrees(ensemble, algorithm)));
     }
 
     /** Returns a scorer for one thread. It refuses a batch that is not indexed by this model's signature. */
     public BatchScorer createScorer() {
-        BatchScorer scorer = scorerFactory.get();
+        IdentityHashMap<Variant, BatchScorer> created = new IdentityHashMap<>();
+        BatchScorer[] scorers = variants.stream()
+                .map(variant -> created.computeIfAbsent(
+                        variant, _ -> variant.scorerFactory().get()))
+                .toArray(BatchScorer[]::new);
         return (batch, scores) -> {
+            int rowCount = batch.getRowCount();
             checkArgument(
                     batch.getSignature().equals(signature),
                     "batch has signature %s, expected %s",
                     batch.getSignature(),
                     signature);
             checkArgument(
-                    scores.length >= batch.getRowCount(),
-                    "scores has length=%s, expected at least %s",
-                    scores.length,
-                    batch.getRowCount());
-            if (batch.getRowCount() > 0) {
-                scorer.scoreBatch(batch, scores);
+                    scores.length >= rowCount, "scores has length=%s, expected at least %s", scores.length, rowCount);
+            if (rowCount > 0) {
+                int floorLog2 = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rowCount);
+                scorers[Math.min(floorLog2, scorers.length - 1)].scoreBatch(batch, scores);
             }
         };
     }
 
-    /** Scores random rows for half a second, so that the JIT compiles the kernels before the first request. */
-    public void warmUp() {
-        ColumnBatch batch = PayloadBuilder.buildBatch(signature, new RandomValues(1, 0.5).generateRows(signature, 40));
-        BatchScorer scorer = createScorer();
-        float[] scores = new float[batch.getRowCount()];
-        for (long start = System.nanoTime(); System.nanoTime() - start < 500_000_000L; ) {
-            scorer.scoreBatch(batch, scores);
-        }
+    /**
+     * Blocks until the JIT has compiled the kernels that this model uses, or for a bounded time. It returns at once if
+     * an earlier model of this JVM used the same kernels. Call it on a platform thread.
+     *
+     * @return false after a timeout or an interrupt; scores are then still correct, but slow until the JIT finishes
+     */
+    @CanIgnoreReturnValue
+    public boolean warmUp() {
+        return variants.reversed().stream().allMatch(variant -> variant.warmUp().runOnce());
+    }
+
+    private static Variant compileTrees(TreeEnsemble ensemble, TreeAlgorithm algorithm) {
+        return switch (algorithm) {
+            case SCAN -> {
+                ScanTrees trees = new ScanTrees(ensemble);
+                WarmUp warmUp = ensemble.precision() == Precision.FLOAT32 ? WarmUp.FLOAT32_SCAN : WarmUp.FLOAT64_SCAN;
+                yield new Variant(() -> new ScanTreeScorer(ensemble, trees), warmUp);
+            }
+            case INDEX -> {
+                IndexTrees trees = new IndexTrees(ensemble);
+                yield new Variant(() -> new IndexTreeScorer(ensemble, trees), WarmUp.INDEX);
+            }
+            case TRAVERSAL -> {
+                TraversalTrees trees = new TraversalTrees(ensemble);
+                yield new Variant(() -> new TraversalTreeScorer(ensemble, trees), WarmUp.TRAVERSAL);
+            }
+        };
     }
 }

@@ -40,6 +40,10 @@ record InputColumn(
         return encoding == InputEncoding.Numeric.IDENTITY || encoding == InputEncoding.Numeric.FLUSH_TO_ZERO;
     }
 
+    boolean canBeMissing() {
+        return nullable || !isMonotonic();
+    }
+
     /** Returns the value that tree nodes read for an element with these sign-extended stored bits. */
     double decodeBits(long bits) {
         return type.isFloatingPoint()

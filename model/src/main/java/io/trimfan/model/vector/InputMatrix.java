@@ -1,7 +1,6 @@
 package io.trimfan.model.vector;
 
 import io.trimfan.model.tree.Precision;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
@@ -9,7 +8,7 @@ import java.util.Arrays;
  * split's default direction, so an input has one column per direction in use. All other values are clamped to finite.
  */
 final class InputMatrix {
-    static final int MAX_ROW_COUNT = Integer.getInteger("tile", 256);
+    static final int MAX_ROW_COUNT = 256;
 
     /** The offset of a column that is negative infinity in every row. */
     static final int NEGATIVE_INFINITY_OFFSET = 0;
@@ -32,8 +31,9 @@ final class InputMatrix {
 
         /** Adds a column unless it exists, and returns its offset. */
         int addColumn(int inputIndex, boolean missingGoesLeft) {
-            boolean neverMissing = !inputs[inputIndex].nullable() && inputs[inputIndex].isMonotonic();
-            int[] offsets = missingGoesLeft || neverMissing ? missingLeftOffsets : missingRightOffsets;
+
+            int[] offsets =
+                    missingGoesLeft || !inputs[inputIndex].canBeMissing() ? missingLeftOffsets : missingRightOffsets;
             if (offsets[inputIndex] == 0) {
                 offsets[inputIndex] = size;
                 size = Math.addExact(size, COLUMN_STRIDE);
@@ -82,24 +82,11 @@ final class InputMatrix {
     }
 
     private void decodeColumn(RowTile tile, InputColumn input, int columnOffset, double missingValue) {
-        MemorySegment segment = tile.getSegment();
-        int featureIndex = input.featureIndex();
-        long offset = tile.getElementOffset(
-                featureIndex, input.elementIndex(), input.type().getByteWidth());
-        int rowCount = tile.getRowCount();
-        if (!input.perCandidate()) {
-            double value = tile.getValueCount(featureIndex) == 0 ? Double.NaN : input.readValue(segment, offset, 0);
-            Arrays.fill(values, columnOffset, columnOffset + rowCount, encodeValue(value, missingValue));
-            return;
+        int decodedEnd = columnOffset + tile.decodeColumn(input, values, columnOffset);
+        for (int index = columnOffset; index < decodedEnd; index++) {
+            values[index] = encodeValue(values[index], missingValue);
         }
-        Arrays.fill(values, columnOffset, columnOffset + rowCount, missingValue);
-        int valueIndex = 0;
-        for (int word = 0; word < tile.getWordCount(); word++) {
-            for (long rows = tile.getPresenceWord(featureIndex, word); rows != 0; rows &= rows - 1) {
-                int row = word * Long.SIZE + Long.numberOfTrailingZeros(rows);
-                values[columnOffset + row] = encodeValue(input.readValue(segment, offset, valueIndex++), missingValue);
-            }
-        }
+        Arrays.fill(values, decodedEnd, columnOffset + tile.getRowCount(), values[columnOffset]);
     }
 
     private static double encodeValue(double value, double missingValue) {

@@ -13,10 +13,10 @@ import java.util.stream.IntStream;
  */
 final class LeafAccumulator {
     private static final int[] FLOAT_SUM_INDEXES = IntStream.range(0, RowSets.MAX_ROW_COUNT)
-            .map(LeafKernels::getFloatSumIndex)
+            .map(RowSetKernels::getFloatSumIndex)
             .toArray();
     private static final int[] DOUBLE_SUM_INDEXES = IntStream.range(0, RowSets.MAX_ROW_COUNT)
-            .map(LeafKernels::getDoubleSumIndex)
+            .map(RowSetKernels::getDoubleSumIndex)
             .toArray();
 
     private final RowSets rowSets;
@@ -25,7 +25,7 @@ final class LeafAccumulator {
     private final int[] rowSetByCode = new int[INT_LANE_COUNT];
     private final int[] floatBitsByCode = new int[INT_LANE_COUNT];
     private final long[] doubleBitsByCode = new long[INT_LANE_COUNT];
-    private final long[] codes = new long[RowSets.MAX_WORD_COUNT * LeafKernels.CODE_SIZE];
+    private final long[] codes = new long[RowSets.WORD_COUNT * RowSetKernels.CODE_SIZE];
     private final float[] floatSums = new float[RowSets.MAX_ROW_COUNT];
     private final double[] doubleSums = new double[RowSets.MAX_ROW_COUNT];
     private int wordCount;
@@ -43,8 +43,8 @@ final class LeafAccumulator {
         return (precision == Precision.FLOAT32 ? INT_LANE_COUNT : LONG_LANE_COUNT) - 1;
     }
 
-    void resetSums(double baseScore, int newWordCount) {
-        wordCount = newWordCount;
+    void resetSums(double baseScore, int rowCount) {
+        wordCount = Math.ceilDiv(rowCount, Species.BIT_SIZE) * LONG_LANE_COUNT;
         leafCount = 0;
         if (float32) {
             Arrays.fill(floatSums, (float) baseScore);
@@ -66,16 +66,18 @@ final class LeafAccumulator {
 
     /** Adds the buffered leaves. It must be called after each tree, because leaves of different trees overlap. */
     void flushLeaves() {
-        LeafKernels.encodeLeaves(rowSets.getWords(), rowSetByCode, leafCount, codes, wordCount);
+        RowSetKernels.encodeLeaves(rowSets.getWords(), rowSetByCode, leafCount, codes, wordCount);
         if (float32) {
-            LeafKernels.addFloats(codes, floatBitsByCode, floatSums, LeafKernels.getCodeWordCount(wordCount));
+            RowSetKernels.addFloats(codes, floatBitsByCode, floatSums, wordCount);
         } else {
-            LeafKernels.addDoubles(codes, doubleBitsByCode, doubleSums, LeafKernels.getCodeWordCount(wordCount));
+            RowSetKernels.addDoubles(codes, doubleBitsByCode, doubleSums, wordCount);
         }
         leafCount = 0;
     }
 
-    double getSum(int row) {
-        return float32 ? floatSums[FLOAT_SUM_INDEXES[row]] : doubleSums[DOUBLE_SUM_INDEXES[row]];
+    void copySums(double[] sums, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            sums[row] = float32 ? floatSums[FLOAT_SUM_INDEXES[row]] : doubleSums[DOUBLE_SUM_INDEXES[row]];
+        }
     }
 }

@@ -1,120 +1,121 @@
 package io.trimfan.model.vector;
 
-import static io.trimfan.model.vector.Species.INT_LANE_COUNT;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.model.Link;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.util.Arrays;
 
 /**
  * Scores a linear model one column at a time, with one row per lane, so each row's additions keep the reference order.
  * User and context terms come first in that order, and are summed once for all rows.
  */
 final class LinearScorer implements BatchScorer {
-    private static final ValueLayout.OfFloat FLOAT = ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(LITTLE_ENDIAN);
-
     private final LinearTerm[] terms;
     private final float bias;
     private final Link link;
-    private final ListAccumulator listAccumulator = new ListAccumulator();
 
-    private float[] sums = new float[0];
-    private float[] values = new float[0];
-    private long[] presence = new long[0];
+    private final PaddedColumn paddedColumn = new PaddedColumn();
+
+    private MemorySegment sums = NativeSegments.allocateAligned(0);
+    private MemorySegment convertedValues = NativeSegments.allocateAligned(0);
 
     LinearScorer(LinearTerm[] terms, float bias, Link link) {
         this.terms = terms;
         this.bias = bias;
         this.link = link;
-        for (LinearTerm term : terms) {
-            ensureCapacity(term.bucketWeights == null ? term.weights.length : 0);
-        }
     }
 
     @Override
     public void scoreBatch(ColumnBatch batch, float[] scores) {
         int rowCount = batch.getRowCount();
-        ensureCapacity(rowCount);
+        if (sums.byteSize() < getPaddedSize(rowCount, ValueType.FLOAT32)) {
+            sums = NativeSegments.allocateAligned(getPaddedSize(rowCount, ValueType.FLOAT32) * 2);
+            convertedValues = NativeSegments.allocateAligned(sums.byteSize());
+        }
         float requestSum = bias;
         int termIndex = 0;
         for (; termIndex < terms.length && !terms[termIndex].perCandidate; termIndex++) {
             requestSum = addRequestTerm(batch, terms[termIndex], requestSum);
         }
-        Arrays.fill(sums, 0, rowCount + INT_LANE_COUNT, requestSum);
+        ScalarKernels.fillFloats(sums, rowCount, requestSum);
         for (; termIndex < terms.length; termIndex++) {
             addCandidateTerm(batch, terms[termIndex]);
         }
-        for (int row = 0; row < rowCount; row++) {
-            scores[row] = link.apply(sums[row]);
-        }
+        writeScores(scores, rowCount);
     }
 
-    private float addRequestTerm(ColumnBatch batch, LinearTerm term, float initialSum) {
+    private static float addRequestTerm(ColumnBatch batch, LinearTerm term, float initialSum) {
+        boolean isNull = batch.getValueCount(term.featureIndex) == 0;
+        long offset = batch.getValueOffset(term.featureIndex);
         if (term.bucketWeights != null) {
-            return ListAccumulator.addRequestList(batch, term, term.bucketWeights, initialSum);
-        }
-        float[] weights = term.weights;
-        if (batch.getValueCount(term.featureIndex) == 0) {
-            Arrays.fill(values, 0, weights.length, term.nullValue);
-        } else {
-            loadValues(batch.getSegment(), batch.getValueOffset(term.featureIndex), term.type, weights.length);
+            if (isNull) {
+                return initialSum + term.nullValue;
+            }
+            int length = batch.getSegment().get(Elements.INT, offset);
+            return term.bucketWeights.addList(
+                    batch.getSegment(), batch.getListIdOffset(term.featureIndex), length, initialSum);
         }
         float sum = initialSum;
-        for (int index = 0; index < weights.length; index++) {
-            sum += weights[index] * values[index];
+        for (float weight : term.weights) {
+            sum += weight * (isNull ? term.nullValue : Elements.readFloat(batch.getSegment(), offset, term.type));
+            offset += term.type.getByteWidth();
         }
         return sum;
     }
 
     private void addCandidateTerm(ColumnBatch batch, LinearTerm term) {
         if (term.bucketWeights != null) {
-            listAccumulator.addCandidateLists(batch, term, term.bucketWeights, sums);
+            ScalarKernels.addLists(batch, term, term.bucketWeights, sums);
             return;
         }
-        int rowCount = batch.getRowCount();
         int valueCount = batch.getValueCount(term.featureIndex);
-        if (valueCount < rowCount) {
-            for (int word = 0; word * Long.SIZE < rowCount; word++) {
-                presence[word] = batch.getPresenceWord(term.featureIndex, word);
-            }
-        }
         long offset = batch.getValueOffset(term.featureIndex);
         for (float weight : term.weights) {
-            loadValues(batch.getSegment(), offset, term.type, valueCount);
-            if (valueCount < rowCount) {
-                LinearKernels.addNullableProducts(values, presence, term.nullValue, weight, sums, rowCount);
+            if (valueCount == batch.getRowCount()) {
+                addColumn(batch.getSegment(), offset, term.type, weight, sums, valueCount);
             } else {
-                LinearKernels.addProducts(values, weight, sums, rowCount);
+                addColumnWithNulls(batch, term, offset, weight);
             }
             offset += (long) valueCount * term.type.getByteWidth();
         }
     }
 
-    private void loadValues(MemorySegment segment, long offset, ValueType type, int count) {
-        int loadedCount = count & -INT_LANE_COUNT;
+    private void addColumn(
+            MemorySegment payload, long columnOffset, ValueType type, float weight, MemorySegment target, int count) {
+        MemorySegment column = paddedColumn.selectColumn(payload, columnOffset, getPaddedSize(count, type));
+        long offset = paddedColumn.getOffset();
         switch (type) {
-            case FLOAT32 -> {
-                MemorySegment.copy(segment, FLOAT, offset, values, 0, count);
-                return;
-            }
-            case BOOL, INT8 -> LinearKernels.convertInt8(segment, offset, values, loadedCount);
-            case FLOAT16 -> LinearKernels.convertFloat16(segment, offset, values, loadedCount);
-            case INT32, INT64, FLOAT64 -> loadedCount = 0;
-        }
-        for (int index = loadedCount; index < count; index++) {
-            values[index] = Elements.readFloat(segment, offset + (long) index * type.getByteWidth(), type);
+            case BOOL, INT8 -> LinearKernels.addInt8(column, offset, weight, target, count);
+            case FLOAT16 -> LinearKernels.addFloat16(column, offset, weight, target, count);
+            case FLOAT32 -> LinearKernels.addFloat32(column, offset, weight, target, count);
+            case INT32, INT64, FLOAT64 -> ScalarKernels.addProducts(column, offset, type, weight, target, count);
         }
     }
 
-    private void ensureCapacity(int count) {
-        if (sums.length < count + INT_LANE_COUNT) {
-            sums = new float[Math.max(count + INT_LANE_COUNT, sums.length * 2)];
-            values = new float[sums.length];
-            presence = new long[Math.ceilDiv(sums.length, Long.SIZE)];
+    private void addColumnWithNulls(ColumnBatch batch, LinearTerm term, long columnOffset, float weight) {
+        MemorySegment column = convertedValues;
+        long offset = 0;
+        int valueCount = batch.getValueCount(term.featureIndex);
+        if (term.type == ValueType.FLOAT32) {
+            column = paddedColumn.selectColumn(batch.getSegment(), columnOffset, getPaddedSize(valueCount, term.type));
+            offset = paddedColumn.getOffset();
+        } else {
+            // -0.0 + 1 * value is exactly value.
+            ScalarKernels.fillFloats(convertedValues, valueCount, -0.0f);
+            addColumn(batch.getSegment(), columnOffset, term.type, 1, convertedValues, valueCount);
         }
+        long firstBit = batch.getFirstPresenceBit(term.featureIndex);
+        LinearKernels.addNullableFloat32(
+                column, offset, batch.getPresenceWords(), firstBit, term.nullValue, weight, sums, batch.getRowCount());
+    }
+
+    private void writeScores(float[] scores, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            scores[row] = link.apply(sums.getAtIndex(Elements.FLOAT, row));
+        }
+    }
+
+    private static long getPaddedSize(int count, ValueType type) {
+        return ((long) count + LinearKernels.PADDING_COUNT) * type.getByteWidth();
     }
 }

@@ -69,17 +69,12 @@ final class RowTile {
 
     /** Returns the number of longs in a bitset of this tile's rows. */
     int getWordCount() {
-        return (rowCount + Long.SIZE - 1) >>> 6;
+        return Bitsets.countWords(rowCount);
     }
 
     /** Returns the number of non-null values of a feature in the whole batch. */
     int getValueCount(int featureIndex) {
         return getBatch().getValueCount(featureIndex);
-    }
-
-    /** Whether a candidate or pair feature is null in any row of the whole batch. */
-    boolean hasNulls(int featureIndex) {
-        return getValueCount(featureIndex) < getBatch().getRowCount();
     }
 
     /** Returns 64 presence bits of a candidate or pair feature, where word 0 starts at this tile's first row. */
@@ -93,7 +88,31 @@ final class RowTile {
         return getBatch().getValueOffset(featureIndex) + (long) index * byteWidth;
     }
 
-    private ColumnBatch getBatch() {
+    /**
+     * Writes the input's value in each row, NaN if missing, to {@code values} from {@code firstIndex}. Returns the number
+     * of rows, which is 1 for a user or context feature.
+     */
+    int decodeColumn(InputColumn input, double[] values, int firstIndex) {
+        MemorySegment segment = getSegment();
+        int featureIndex = input.featureIndex();
+        long offset = getElementOffset(
+                featureIndex, input.elementIndex(), input.type().getByteWidth());
+        if (!input.perCandidate()) {
+            values[firstIndex] = getValueCount(featureIndex) == 0 ? Double.NaN : input.readValue(segment, offset, 0);
+            return 1;
+        }
+        Arrays.fill(values, firstIndex, firstIndex + rowCount, Double.NaN);
+        int valueIndex = 0;
+        for (int word = 0; word < getWordCount(); word++) {
+            for (long rows = getPresenceWord(featureIndex, word); rows != 0; rows &= rows - 1) {
+                int row = word * Long.SIZE + Long.numberOfTrailingZeros(rows);
+                values[firstIndex + row] = input.readValue(segment, offset, valueIndex++);
+            }
+        }
+        return rowCount;
+    }
+
+    ColumnBatch getBatch() {
         return requireNonNull(batch);
     }
 }

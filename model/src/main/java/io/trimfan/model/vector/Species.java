@@ -5,8 +5,10 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** The vector species of all kernels. C2 emits vector instructions only for species that are constants. */
 final class Species {
-    /** At most 512 bits, so that the mask of a byte vector fits in a long. */
-    static final int BIT_SIZE = Math.min(VectorShape.preferredShape().vectorBitSize(), 512);
+    /** The largest vector whose mask of byte lanes fits in a long. */
+    static final int MAX_BIT_SIZE = 512;
+
+    static final int BIT_SIZE = Math.min(VectorShape.preferredShape().vectorBitSize(), MAX_BIT_SIZE);
 
     static final VectorSpecies<Byte> BYTES = of(byte.class, BIT_SIZE);
     static final VectorSpecies<Short> SHORTS = of(short.class, BIT_SIZE);
@@ -17,6 +19,9 @@ final class Species {
 
     static final int INT_LANE_COUNT = BIT_SIZE / Integer.SIZE;
     static final int LONG_LANE_COUNT = BIT_SIZE / Long.SIZE;
+
+    /** False for 128-bit vectors, where C2 does not compile the masks and permutes of two long lanes on every CPU. */
+    static final boolean HAS_LONG_LANE_OPERATIONS = LONG_LANE_COUNT > 2;
 
     // The smallest species that widen to one full vector of ints.
     static final VectorSpecies<Byte> NARROW_BYTES = of(byte.class, Math.max(INT_LANE_COUNT * Byte.SIZE, 64));

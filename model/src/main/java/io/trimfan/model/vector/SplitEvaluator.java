@@ -1,38 +1,38 @@
 package io.trimfan.model.vector;
 
-import static io.trimfan.model.vector.BitsetTrees.NULL_MATCHES;
-import static io.trimfan.model.vector.BitsetTrees.USES_PREDICATE;
+import static io.trimfan.model.vector.ScanTrees.NULL_MATCHES;
+import static io.trimfan.model.vector.ScanTrees.USES_PREDICATE;
 
-import java.lang.foreign.Arena;
+import io.trimfan.core.column.ColumnBatch;
 import java.lang.foreign.MemorySegment;
 import java.util.function.DoublePredicate;
 
-/** Evaluates the splits of {@link BitsetTrees} on the current tile, directly from the payload. */
+/** Evaluates the splits of {@link ScanTrees} on the current tile, directly from the payload. */
 final class SplitEvaluator {
-    private final BitsetTrees trees;
+    private final ScanTrees trees;
     private final RowTile tile;
 
     // One bit per non-null value. The extra word makes a read at any bit offset safe.
-    private final long[] valueMatches = new long[RowSets.MAX_WORD_COUNT + 1];
-    private final long[] rowMatches = new long[RowSets.MAX_WORD_COUNT];
-    private final MemorySegment paddedColumn = Arena.ofAuto().allocate((long) RowSets.MAX_ROW_COUNT * Long.BYTES);
+    private final long[] valueMatches = new long[RowSets.WORD_COUNT + 1];
+    private final long[] rowMatches = new long[RowSets.WORD_COUNT];
+    private final PaddedColumn paddedColumn = new PaddedColumn();
 
-    SplitEvaluator(BitsetTrees trees, RowTile tile) {
+    SplitEvaluator(ScanTrees trees, RowTile tile) {
         this.trees = trees;
         this.tile = tile;
     }
 
     /** Returns 1 if the only row of the split's column matches, or else 0. */
     int evaluateScalar(int tag, long operand) {
-        int inputIndex = BitsetTrees.getInputIndex(tag);
+        int inputIndex = ScanTrees.getInputIndex(tag);
         if (tile.getValueCount(trees.featureIndexes[inputIndex]) == 0) {
             return tag & NULL_MATCHES;
         }
-        long bits = Elements.readBits(tile.getSegment(), getOffset(tag), BitsetTrees.getByteWidth(tag));
+        long bits = Elements.readBits(tile.getSegment(), getOffset(tag), ScanTrees.getByteWidth(tag));
         if ((tag & USES_PREDICATE) != 0) {
             return trees.predicates.get((int) operand).test(trees.inputs[inputIndex].decodeBits(bits)) ? 1 : 0;
         }
-        return (bits ^ BitsetTrees.getFlipMask(tag)) > operand ? 1 : 0;
+        return (bits ^ ScanTrees.getFlipMask(tag)) > operand ? 1 : 0;
     }
 
     /**
@@ -43,23 +43,29 @@ final class SplitEvaluator {
         if ((tag & USES_PREDICATE) != 0) {
             return testRows(tag, trees.predicates.get((int) operand), rowSets, rowSet);
         }
-        int featureIndex = trees.featureIndexes[BitsetTrees.getInputIndex(tag)];
-        compareValues(tag, operand, Math.min(tile.getValueCount(featureIndex), tile.getRowCount()));
-        return tile.hasNulls(featureIndex) ? expandMatches(featureIndex, -(tag & NULL_MATCHES)) : valueMatches;
+        int featureIndex = trees.featureIndexes[ScanTrees.getInputIndex(tag)];
+        int valueCount = tile.getValueCount(featureIndex);
+        compareValues(tag, operand, Math.min(valueCount, tile.getRowCount()));
+        ColumnBatch batch = tile.getBatch();
+        if (valueCount == batch.getRowCount()) {
+            return valueMatches;
+        }
+        long firstBit = batch.getFirstPresenceBit(featureIndex) + tile.getFirstRow();
+        if (valueCount <= Long.SIZE) {
+            expandSingleWord(batch.getPresenceWords(), firstBit, -(tag & NULL_MATCHES));
+        } else {
+            expandMatches(batch.getPresenceWords(), firstBit, -(tag & NULL_MATCHES));
+        }
+        return rowMatches;
     }
 
     private void compareValues(int tag, long bound, int maxValueCount) {
-        MemorySegment segment = tile.getSegment();
-        long offset = getOffset(tag);
-        int byteWidth = BitsetTrees.getByteWidth(tag);
-        int wordCount = (maxValueCount + Long.SIZE - 1) >>> 6;
-        // The kernels read whole words, into the next columns. Only at the end of the payload is that out of bounds.
-        if ((long) wordCount * Long.SIZE * byteWidth > segment.byteSize() - offset) {
-            MemorySegment.copy(segment, offset, paddedColumn, 0, segment.byteSize() - offset);
-            segment = paddedColumn;
-            offset = 0;
-        }
-        long flip = BitsetTrees.getFlipMask(tag);
+        int byteWidth = ScanTrees.getByteWidth(tag);
+        int wordCount = Bitsets.countWords(maxValueCount);
+        MemorySegment segment =
+                paddedColumn.selectColumn(tile.getSegment(), getOffset(tag), (long) wordCount * Long.SIZE * byteWidth);
+        long offset = paddedColumn.getOffset();
+        long flip = ScanTrees.getFlipMask(tag);
         switch (byteWidth) {
             case Byte.BYTES -> CompareKernels.compareBytes(segment, offset, flip, bound, valueMatches, wordCount);
             case Short.BYTES -> CompareKernels.compareShorts(segment, offset, flip, bound, valueMatches, wordCount);
@@ -69,20 +75,37 @@ final class SplitEvaluator {
     }
 
     /** Moves the bit of each non-null value to its row, and gives null rows the bits of {@code nullMatches}. */
-    private long[] expandMatches(int featureIndex, long nullMatches) {
+    private void expandMatches(long[] presenceWords, long firstBit, long nullMatches) {
         int valueIndex = 0;
         for (int word = 0; word < tile.getWordCount(); word++) {
-            long presence = tile.getPresenceWord(featureIndex, word);
-            long bits = (valueMatches[valueIndex >>> 6] >>> valueIndex)
-                    | ((valueMatches[(valueIndex >>> 6) + 1] << 1) << ~valueIndex);
-            rowMatches[word] = Long.expand(bits, presence) | (nullMatches & ~presence);
+            long presence = Bitsets.readWord(presenceWords, firstBit, word);
+            long bits = Bitsets.readWord(valueMatches, valueIndex, 0);
+            rowMatches[word] = Long.expand(bits ^ nullMatches, presence) ^ nullMatches;
             valueIndex += Long.bitCount(presence);
         }
-        return rowMatches;
+    }
+
+    /**
+     * Equals {@link #expandMatches} for at most 64 values, in half the time: their bits stay in a register, and it aligns
+     * the result instead of both operands.
+     */
+    private void expandSingleWord(long[] presenceWords, long firstBit, long nullMatches) {
+        int firstWord = (int) (firstBit >>> 6);
+        int shift = (int) firstBit;
+        long bits = valueMatches[0] ^ nullMatches;
+        long presence = presenceWords[firstWord] >>> shift;
+        long carry = Long.expand(bits, presence);
+        for (int word = 0; word < tile.getWordCount(); word++) {
+            bits >>>= Long.bitCount(presence);
+            presence = presenceWords[firstWord + word + 1];
+            long expanded = Long.expand(bits, presence);
+            rowMatches[word] = (carry | ((expanded << 1) << ~shift)) ^ nullMatches;
+            carry = expanded >>> shift;
+        }
     }
 
     private long[] testRows(int tag, DoublePredicate predicate, long[] rowSets, int rowSet) {
-        InputColumn input = trees.inputs[BitsetTrees.getInputIndex(tag)];
+        InputColumn input = trees.inputs[ScanTrees.getInputIndex(tag)];
         long offset = getOffset(tag);
         int firstValueIndex = 0;
         for (int word = 0; word < tile.getWordCount(); word++) {
@@ -100,8 +123,8 @@ final class SplitEvaluator {
     }
 
     private long getOffset(int tag) {
-        int inputIndex = BitsetTrees.getInputIndex(tag);
+        int inputIndex = ScanTrees.getInputIndex(tag);
         return tile.getElementOffset(
-                trees.featureIndexes[inputIndex], trees.elementIndexes[inputIndex], BitsetTrees.getByteWidth(tag));
+                trees.featureIndexes[inputIndex], trees.elementIndexes[inputIndex], ScanTrees.getByteWidth(tag));
     }
 }

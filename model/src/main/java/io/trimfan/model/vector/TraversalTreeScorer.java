@@ -1,6 +1,6 @@
 package io.trimfan.model.vector;
 
-import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.Bytes;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeNode;
@@ -10,39 +10,27 @@ import java.util.Arrays;
  * Scores trees by {@link TreeAlgorithm#TRAVERSAL}. Each pair of a tree and a row has a cursor, and all cursors of a
  * group of trees descend together. Their steps are independent and branch-free, so the CPU overlaps their cache misses.
  */
-final class TraversalTreeScorer implements BatchScorer {
+final class TraversalTreeScorer extends TreeScorer {
     // A slot is (index of the tree in its group) << rowBitCount | row.
-    private static final int SLOT_COUNT = Integer.getInteger("slots", 1024);
-    private static final int STEPS_PER_PASS = Integer.getInteger("steps", 2);
+    private static final int SLOT_COUNT = 256;
 
-    private final TreeEnsemble ensemble;
     private final TraversalTrees trees;
     private final NodeTable nodes;
-    private final RowTile tile;
     private final InputMatrix matrix;
-    private final double[] sums = new double[InputMatrix.MAX_ROW_COUNT];
     private final int[] nodeBySlot = new int[SLOT_COUNT];
-    private final int[] activeSlots = new int[SLOT_COUNT];
+    private final long[] activeSlots = new long[SLOT_COUNT / Long.SIZE];
     private final double[] rowInputs;
 
     TraversalTreeScorer(TreeEnsemble ensemble, TraversalTrees trees) {
-        this.ensemble = ensemble;
+        super(ensemble, InputMatrix.MAX_ROW_COUNT);
         this.trees = trees;
         nodes = trees.nodes;
-        tile = new RowTile(ensemble.getSignature(), InputMatrix.MAX_ROW_COUNT);
         matrix = new InputMatrix(trees.layout, ensemble.precision());
         rowInputs = new double[ensemble.inputs().size()];
     }
 
     @Override
-    public void scoreBatch(ColumnBatch batch, float[] scores) {
-        tile.moveToFirst(batch);
-        do {
-            scoreTile(scores);
-        } while (tile.moveToNext());
-    }
-
-    private void scoreTile(float[] scores) {
+    void sumTrees(double[] sums) {
         int rowCount = tile.getRowCount();
         int rowBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(rowCount - 1);
         int groupSize = SLOT_COUNT >> rowBitCount;
@@ -51,42 +39,39 @@ final class TraversalTreeScorer implements BatchScorer {
         for (int firstTree = 0; firstTree < nodes.getTreeCount(); firstTree += groupSize) {
             int treeCount = Math.min(groupSize, nodes.getTreeCount() - firstTree);
             for (int tree = 0; tree < treeCount; tree++) {
-                startCursors(nodes.getRoot(firstTree + tree), tree << rowBitCount, tree * rowCount, rowCount);
+                startCursors(nodes.getRoot(firstTree + tree), tree << rowBitCount, rowCount);
             }
-            int activeCount = treeCount * rowCount;
-            while (activeCount > 0) {
-                activeCount = advanceCursors(activeCount, (1 << rowBitCount) - 1);
-            }
+            long anyActive;
+            do {
+                anyActive = 0;
+                for (int word = 0; word < activeSlots.length; word++) {
+                    activeSlots[word] = advanceCursors(word * Long.SIZE, activeSlots[word], (1 << rowBitCount) - 1);
+                    anyActive |= activeSlots[word];
+                }
+            } while (anyActive != 0);
             for (int tree = 0; tree < treeCount; tree++) {
-                addLeaves(tree << rowBitCount, rowCount);
+                addLeaves(tree << rowBitCount, sums, rowCount);
             }
-        }
-        for (int row = 0; row < rowCount; row++) {
-            scores[tile.getFirstRow() + row] = ensemble.link().apply(sums[row]);
         }
     }
 
-    private void startCursors(int root, int firstSlot, int firstActiveIndex, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            nodeBySlot[firstSlot + row] = root;
-            activeSlots[firstActiveIndex + row] = firstSlot + row;
+    private void startCursors(int root, int firstSlot, int rowCount) {
+        Arrays.fill(nodeBySlot, firstSlot, firstSlot + rowCount, root);
+        for (int row = 0; row < rowCount; row += Long.SIZE) {
+            activeSlots[(firstSlot + row) >>> 6] |= Bytes.getLowMask(rowCount - row) << firstSlot;
         }
     }
 
-    /** Advances the active cursors, keeps those that have not reached a leaf, and returns their number. */
-    private int advanceCursors(int activeCount, int rowMask) {
-        int remainingCount = 0;
-        for (int index = 0; index < activeCount; index++) {
-            int slot = activeSlots[index];
-            int node = nodeBySlot[slot];
-            for (int step = 0; step < STEPS_PER_PASS; step++) {
-                node = selectChild(node, slot & rowMask);
-            }
+    /** Advances the cursors of up to 64 slots, and returns the bits of those that have not reached a leaf. */
+    private long advanceCursors(int firstSlot, long slotBits, int rowMask) {
+        long remainingBits = 0;
+        for (long bits = slotBits; bits != 0; bits &= bits - 1) {
+            int slot = firstSlot + Long.numberOfTrailingZeros(bits);
+            int node = selectChild(nodeBySlot[slot], slot & rowMask);
             nodeBySlot[slot] = node;
-            activeSlots[remainingCount] = slot;
-            remainingCount += (node - nodes.getChild(node, 0)) >>> 31;
+            remainingBits |= (long) ((node - nodes.getChild(node, 0)) >>> 31) << slot;
         }
-        return remainingCount;
+        return remainingBits;
     }
 
     private int selectChild(int node, int row) {
@@ -100,7 +85,7 @@ final class TraversalTreeScorer implements BatchScorer {
         return nodes.getChild(node, (int) (Double.doubleToRawLongBits(difference) >>> 63));
     }
 
-    private void addLeaves(int firstSlot, int rowCount) {
+    private void addLeaves(int firstSlot, double[] sums, int rowCount) {
         Precision precision = ensemble.precision();
         for (int row = 0; row < rowCount; row++) {
             int node = nodeBySlot[firstSlot + row];

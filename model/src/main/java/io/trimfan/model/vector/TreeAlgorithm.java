@@ -1,10 +1,26 @@
 package io.trimfan.model.vector;
 
+import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.tree.TreeNode;
+
 /** The ways to score a tree ensemble. They return equal scores; journal/tree-scoring.md compares their speed. */
 public enum TreeAlgorithm {
-    /** Compares whole columns with vectors. Its cost grows with the number of splits, so it suits small trees. */
-    BITSET,
+    /** Compares a whole payload column at each split that rows reach. It suits models with few splits per input. */
+    SCAN,
 
-    /** Follows each row's path. Its cost grows with the depth, so it suits large trees and small batches. */
-    TRAVERSAL
+    /** Builds a bitmap index of each input, and answers every split from it. It suits many splits per input. */
+    INDEX,
+
+    /** Follows each row's path in scalar code. It suits small batches, and only it supports linear leaves. */
+    TRAVERSAL;
+
+    boolean supportsEnsemble(TreeEnsemble ensemble) {
+        return this == TRAVERSAL || ensemble.trees().stream().allMatch(TreeAlgorithm::hasConstantLeaves);
+    }
+
+    private static boolean hasConstantLeaves(TreeNode node) {
+        return node instanceof TreeNode.Split split
+                ? hasConstantLeaves(split.left()) && hasConstantLeaves(split.right())
+                : node instanceof TreeNode.Leaf;
+    }
 }

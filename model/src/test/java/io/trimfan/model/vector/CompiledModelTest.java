@@ -40,6 +40,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.lifecycle.BeforeContainer;
 
 class CompiledModelTest implements FeatureProviders {
     private static final Feature HALF = Feature.of("half", Scope.CANDIDATE, ValueType.FLOAT16);
@@ -54,7 +55,40 @@ class CompiledModelTest implements FeatureProviders {
         }
     }
 
-    @Property(tries = 200, seed = "1")
+    // The build also runs this class with 256-bit and 128-bit vectors.
+    @BeforeContainer
+    static void compileKernels() {
+        for (WarmUp warmUp : WarmUp.values()) {
+            assertThat(warmUp.runOnce())
+                    .as("C2 compiles the kernels of %s without allocation", warmUp)
+                    .isTrue();
+        }
+    }
+
+    @Property(tries = 100, seed = "5")
+    void kernelsStayCompiledForOtherModelsAndBatches(
+            @ForAll("catalogs") Catalog catalog,
+            @ForAll("rowCounts") int rowCount,
+            @ForAll("mixes") RandomRequest.Mix mix,
+            @ForAll long seed) {
+        Signature signature = FeatureArbitraries.selectSignature(
+                catalog, 8.0 / catalog.getFeatures().size(), seed);
+        Input input = Input.of(
+                signature,
+                new RandomValues(seed, mix.nullFraction()).generateRows(signature, rowCount * (seed % 2 == 0 ? 1 : 9)));
+        RandomModels models = new RandomModels(signature, input.rows(), seed);
+        TreeEnsemble ensemble = models.generateEnsemble(false);
+
+        assertThat(measureAllocation(CompiledModel.compile(models.generateLinearModel()), input.batch()))
+                .isZero();
+        for (TreeAlgorithm algorithm : TreeAlgorithm.values()) {
+            assertThat(measureAllocation(CompiledModel.compile(ensemble, algorithm), input.batch()))
+                    .as("bytes allocated by %s", algorithm)
+                    .isZero();
+        }
+    }
+
+    @Property(tries = 150, seed = "1")
     void trimmedAndUntrimmedScoresEqualReference(
             @ForAll("catalogs") Catalog catalog,
             @ForAll("rowCounts") int rowCount,
@@ -78,7 +112,7 @@ class CompiledModelTest implements FeatureProviders {
         assertRandomModelsEqualReference(trimmed, inputs, seed);
     }
 
-    @Property(tries = 40, seed = "2")
+    @Property(tries = 25, seed = "2")
     void scoresOfSeveralTilesEqualReference(
             @ForAll("catalogs") Catalog catalog,
             @ForAll("rowCounts") int extraRowCount,
@@ -141,13 +175,7 @@ class CompiledModelTest implements FeatureProviders {
         for (int depth = 0; depth < TreeNode.MAX_DEPTH; depth++) {
             chain = new TreeNode.NumericSplit(0, depth, false, chain, new TreeNode.Leaf(depth + 1));
         }
-        TreeEnsemble ensemble = new TreeEnsemble(
-                HALF_SIGNATURE,
-                Precision.FLOAT32,
-                List.of(new TreeInput(0, 0, InputEncoding.Numeric.IDENTITY)),
-                0,
-                List.of(chain, createSearchTree(0, 2048)),
-                Link.IDENTITY);
+        TreeEnsemble ensemble = createEnsemble(List.of(chain, createSearchTree(0, 2048)));
         List<Map<String, FeatureValue>> rows = IntStream.range(0, 2048)
                 .mapToObj(row -> Map.of(HALF.name(), FeatureValue.ofLongs(HALF, row)))
                 .toList();
@@ -156,6 +184,29 @@ class CompiledModelTest implements FeatureProviders {
             assertEqualsReference(
                     ensemble, CompiledModel.compile(ensemble, algorithm), List.of(Input.of(HALF_SIGNATURE, rows)));
         }
+    }
+
+    @Example
+    void largeModelChangesAlgorithmWithBatchSize() {
+        TreeEnsemble ensemble = createEnsemble(Collections.nCopies(200, createSearchTree(-128, 128)));
+        RandomValues values = new RandomValues(1, 0);
+        List<Input> inputs = IntStream.of(1, 600, 2, 40)
+                .mapToObj(rowCount -> Input.of(HALF_SIGNATURE, values.generateRows(HALF_SIGNATURE, rowCount)))
+                .toList();
+
+        assertThat(TreeCosts.selectAlgorithms(ensemble))
+                .startsWith(TreeAlgorithm.TRAVERSAL)
+                .endsWith(TreeAlgorithm.INDEX);
+        assertEqualsReference(ensemble, CompiledModel.compile(ensemble), inputs);
+    }
+
+    @Example
+    void scoresHeapSegment() {
+        List<Map<String, FeatureValue>> rows = new RandomValues(1, 0).generateRows(HALF_SIGNATURE, 128);
+        ColumnBatch batch = new ColumnBatch(HALF_SIGNATURE, HALF_SIGNATURE);
+        batch.wrap(MemorySegment.ofArray(PayloadBuilder.buildPayload(HALF_SIGNATURE, rows)), rows.size());
+
+        assertRandomModelsEqualReference(HALF_SIGNATURE, List.of(new Input(rows, batch)), 1);
     }
 
     @Example
@@ -172,6 +223,24 @@ class CompiledModelTest implements FeatureProviders {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> scorer.scoreBatch(batch, new float[1]))
                 .withMessageContaining("length=1");
+    }
+
+    /** Returns the fewest bytes that a call allocates. The first call may grow scratch memory and link classes. */
+    private static long measureAllocation(CompiledModel compiled, ColumnBatch batch) {
+        BatchScorer scorer = compiled.createScorer();
+        float[] scores = new float[batch.getRowCount()];
+        long minBytes = Long.MAX_VALUE;
+        for (int call = 0; call < 3; call++) {
+            long startBytes = WarmUp.getAllocatedBytes();
+            scorer.scoreBatch(batch, scores);
+            minBytes = Math.min(minBytes, WarmUp.getAllocatedBytes() - startBytes);
+        }
+        return minBytes;
+    }
+
+    private static TreeEnsemble createEnsemble(List<TreeNode> trees) {
+        TreeInput input = new TreeInput(0, 0, InputEncoding.Numeric.IDENTITY);
+        return new TreeEnsemble(HALF_SIGNATURE, Precision.FLOAT32, List.of(input), 0, trees, Link.IDENTITY);
     }
 
     private static TreeNode createSearchTree(int from, int to) {

@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.function.DoublePredicate;
 
 /**
- * An ensemble compiled for {@link BitsetTreeScorer}. Immutable.
+ * An ensemble of constant leaves compiled for {@link ScanTreeScorer}. Immutable.
  *
  * <p>A node's tag holds the flags below, then log2 of the element width, then the input index. Its operand is the value
  * of a leaf, the index of a predicate, or the bound of a {@link BitsComparison}.
  */
-final class BitsetTrees {
+final class ScanTrees {
     static final int NULL_MATCHES = 1;
     static final int FLIPS_SIGN = 1 << 1;
     static final int LEAF = 1 << 2;
@@ -34,8 +34,7 @@ final class BitsetTrees {
     final int[] featureIndexes;
     final int[] elementIndexes;
 
-    /** Requires {@link #supportsEnsemble}. */
-    BitsetTrees(TreeEnsemble ensemble) {
+    ScanTrees(TreeEnsemble ensemble) {
         inputs = InputColumn.compileInputs(ensemble);
         featureIndexes =
                 Arrays.stream(inputs).mapToInt(InputColumn::featureIndex).toArray();
@@ -44,11 +43,6 @@ final class BitsetTrees {
         maxLeafCount =
                 ensemble.trees().stream().mapToInt(TreeNode::countLeaves).max().orElse(1);
         nodes = new NodeTable(ensemble.trees(), this::encodeNode);
-    }
-
-    static boolean supportsEnsemble(TreeEnsemble ensemble) {
-        return ensemble.inputs().size() <= 1 << (Integer.SIZE - INPUT_SHIFT)
-                && ensemble.trees().stream().allMatch(BitsetTrees::hasConstantLeaves);
     }
 
     static int getInputIndex(int tag) {
@@ -64,18 +58,12 @@ final class BitsetTrees {
         return BitsComparison.getSignMask(getByteWidth(tag)) & -((tag & FLIPS_SIGN) / FLIPS_SIGN);
     }
 
-    private static boolean hasConstantLeaves(TreeNode node) {
-        return node instanceof TreeNode.Split split
-                ? hasConstantLeaves(split.left()) && hasConstantLeaves(split.right())
-                : node instanceof TreeNode.Leaf;
-    }
-
     private NodeTable.Entry encodeNode(TreeNode node) {
         if (!(node instanceof TreeNode.Split split)) {
             return new NodeTable.Entry(Double.doubleToRawLongBits(((TreeNode.Leaf) node).value()), LEAF, false);
         }
         InputColumn input = inputs[split.inputIndex()];
-        int tag = (split.inputIndex() << INPUT_SHIFT)
+        int tag = Math.multiplyExact(split.inputIndex(), 1 << INPUT_SHIFT)
                 | (Integer.numberOfTrailingZeros(input.type().getByteWidth()) << WIDTH_SHIFT)
                 | (input.perCandidate() ? PER_CANDIDATE : 0);
         if (split instanceof TreeNode.NumericSplit numeric && input.isMonotonic()) {

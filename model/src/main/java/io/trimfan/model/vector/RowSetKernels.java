@@ -8,6 +8,7 @@ import static io.trimfan.model.vector.Species.LONGS;
 import static io.trimfan.model.vector.Species.LONG_LANE_COUNT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.NE;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
@@ -15,19 +16,37 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 
 /**
- * The vector loops that turn the row bitsets of leaves into a 4-bit leaf code per row, and add the value of each row's
- * code with one permute per vector.
+ * The vector loops over {@link RowSets}. They split a set, turn the sets of leaves into a 4-bit leaf code per row, and
+ * add the value of each row's code with one permute per vector.
  *
- * <p>Bits never move between lanes, so codes and sums are not in row order; see {@link #getFloatSumIndex}.
+ * <p>Bits never move between lanes, so codes and sums are not in row order; see {@link #getFloatSumIndex}. Every
+ * {@code wordCount} is a multiple of the lane count.
  */
-final class LeafKernels {
+final class RowSetKernels {
     static final int CODE_SIZE = 4;
 
     private static final int CODES_PER_INT = Integer.SIZE / CODE_SIZE;
     private static final int CODES_PER_LONG = Long.SIZE / CODE_SIZE;
     private static final long LOWEST_CODE_BITS = 0x1111_1111_1111_1111L;
 
-    private LeafKernels() {}
+    private RowSetKernels() {}
+
+    /** Moves the matching rows of a non-empty set to {@code newSet}, and returns a result of {@link RowSets#splitSet}. */
+    static int moveRows(long[] words, int set, int newSet, long[] matches) {
+        long anyMatching = 0;
+        long anyRemaining = 0;
+        for (int word = 0; word < RowSets.WORD_COUNT; word += LONG_LANE_COUNT) {
+            LongVector rows = LongVector.fromArray(LONGS, words, set + word);
+            LongVector matching = LongVector.fromArray(LONGS, matches, word).and(rows);
+            matching.intoArray(words, newSet + word);
+            rows.sub(matching).intoArray(words, set + word);
+            anyMatching |= matching.reinterpretAsInts().compare(NE, 0).toLong();
+            anyRemaining |= matching.reinterpretAsInts()
+                    .compare(NE, rows.reinterpretAsInts())
+                    .toLong();
+        }
+        return (int) ((-anyMatching >>> 63) * 2 + (-anyRemaining >>> 63)) - 1;
+    }
 
     /**
      * Gives the code {@code c}, from 1 to {@code leafCount}, to the rows of the bitset that starts at {@code
@@ -60,9 +79,9 @@ final class LeafKernels {
     }
 
     /** Adds the float32 whose bits are {@code valueByCode[code]} to each row's sum. */
-    static void addFloats(long[] codes, int[] valueByCode, float[] sums, int codeWordCount) {
+    static void addFloats(long[] codes, int[] valueByCode, float[] sums, int wordCount) {
         IntVector values = IntVector.fromArray(INTS, valueByCode, 0);
-        for (int word = 0; word < codeWordCount; word += LONG_LANE_COUNT) {
+        for (int word = 0; word < wordCount * CODE_SIZE; word += LONG_LANE_COUNT) {
             IntVector packedCodes = LongVector.fromArray(LONGS, codes, word).reinterpretAsInts();
             for (int position = 0; position < CODES_PER_INT; position++) {
                 // selectFrom wraps its indexes, which discards the higher codes.
@@ -77,24 +96,26 @@ final class LeafKernels {
     }
 
     /** Adds the float64 whose bits are {@code valueByCode[code]} to each row's sum. */
-    static void addDoubles(long[] codes, long[] valueByCode, double[] sums, int codeWordCount) {
+    static void addDoubles(long[] codes, long[] valueByCode, double[] sums, int wordCount) {
         LongVector values = LongVector.fromArray(LONGS, valueByCode, 0);
-        for (int word = 0; word < codeWordCount; word += LONG_LANE_COUNT) {
+        for (int word = 0; word < wordCount * CODE_SIZE; word += LONG_LANE_COUNT) {
             LongVector packedCodes = LongVector.fromArray(LONGS, codes, word);
             for (int position = 0; position < CODES_PER_LONG; position++) {
-                DoubleVector addends = packedCodes
-                        .lanewise(LSHR, (long) position * CODE_SIZE)
-                        .selectFrom(values)
-                        .reinterpretAsDoubles();
+                LongVector laneCodes = packedCodes.lanewise(LSHR, (long) position * CODE_SIZE);
+                // With two lanes the codes are 0 and 1.
+                LongVector addendBits = Species.HAS_LONG_LANE_OPERATIONS
+                        ? laneCodes.selectFrom(values)
+                        : laneCodes
+                                .and(1)
+                                .neg()
+                                .and(valueByCode[1] - valueByCode[0])
+                                .add(valueByCode[0]);
                 int index = word * CODES_PER_LONG + position * LONG_LANE_COUNT;
-                DoubleVector.fromArray(DOUBLES, sums, index).add(addends).intoArray(sums, index);
+                DoubleVector.fromArray(DOUBLES, sums, index)
+                        .add(addendBits.reinterpretAsDoubles())
+                        .intoArray(sums, index);
             }
         }
-    }
-
-    /** Returns the number of words of {@code codes} that {@link #encodeLeaves} writes. */
-    static int getCodeWordCount(int wordCount) {
-        return ((wordCount + LONG_LANE_COUNT - 1) & -LONG_LANE_COUNT) * CODE_SIZE;
     }
 
     /** Returns the index at which {@link #addFloats} keeps the sum of {@code row}. */

@@ -1,0 +1,24 @@
+package io.trimfan.model.vector;
+
+/** Operations on bitsets that are stored in arrays of longs. */
+final class Bitsets {
+    private Bitsets() {}
+
+    static int countWords(int bitCount) {
+        return (bitCount + Long.SIZE - 1) >>> 6;
+    }
+
+    /** Returns 1 if {@code value > bound} and else 0, without a branch that could be mispredicted or deoptimize. */
+    static long compareGreater(long value, long bound) {
+        // The sign of the difference, corrected for overflow.
+        long difference = bound - value;
+        return (difference ^ ((bound ^ value) & (difference ^ bound))) >>> 63;
+    }
+
+    /** Returns a word of the bitset that starts at {@code firstBit}. It also reads the following array element. */
+    static long readWord(long[] words, long firstBit, int word) {
+        int index = (int) (firstBit >>> 6) + word;
+        int shift = (int) firstBit;
+        return (words[index] >>> shift) | ((words[index + 1] << 1) << ~shift);
+    }
+}

@@ -1,0 +1,48 @@
+package io.trimfan.model.vector;
+
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.column.ColumnBatch;
+import java.lang.foreign.MemorySegment;
+
+/** The scalar loops over the rows of a linear model. Like the vector loops, C2 compiles each of them only once. */
+final class ScalarKernels {
+    private ScalarKernels() {}
+
+    static void fillFloats(MemorySegment target, int count, float value) {
+        for (int index = 0; index < count; index++) {
+            target.setAtIndex(Elements.FLOAT, index, value);
+        }
+    }
+
+    /** Computes {@code sums[row] += weight * column[row]} for a column of any type. */
+    static void addProducts(
+            MemorySegment column, long offset, ValueType type, float weight, MemorySegment sums, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            float value = Elements.readFloat(column, offset + (long) row * type.getByteWidth(), type);
+            sums.setAtIndex(Elements.FLOAT, row, sums.getAtIndex(Elements.FLOAT, row) + weight * value);
+        }
+    }
+
+    /** Adds the bucket weights of each row's ID list to its sum. */
+    static void addLists(ColumnBatch batch, LinearTerm term, BucketWeights weights, MemorySegment sums) {
+        MemorySegment payload = batch.getSegment();
+        long lengthOffset = batch.getValueOffset(term.featureIndex);
+        long idOffset = batch.getListIdOffset(term.featureIndex);
+        long presence = 0;
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            if (row % Long.SIZE == 0) {
+                presence = batch.getPresenceWord(term.featureIndex, row / Long.SIZE);
+            }
+            float sum = sums.getAtIndex(Elements.FLOAT, row);
+            if ((presence & (1L << row)) == 0) {
+                sum += term.nullValue;
+            } else {
+                int length = payload.get(Elements.INT, lengthOffset);
+                sum = weights.addList(payload, idOffset, length, sum);
+                lengthOffset += Integer.BYTES;
+                idOffset += (long) length * Long.BYTES;
+            }
+            sums.setAtIndex(Elements.FLOAT, row, sum);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.trimfan.model.vector;
+
+import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.tree.TreeNode;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Estimates the time that each {@link TreeAlgorithm} takes for one ensemble and batch size. The constants are fitted to
+ * the measurements in journal/tree-scoring.md. A wrong estimate costs time, and never changes a score.
+ */
+final class TreeCosts {
+    private static final int MAX_SAMPLED_TREE_COUNT = 32;
+    private static final int BATCH_SIZE_CLASS_COUNT = 10;
+
+    /** The saving per batch that justifies the memory and the warm-up of an additional algorithm. */
+    private static final double MIN_SAVED_NANOS = 30_000;
+
+    private final TreeEnsemble ensemble;
+    private final InputColumn[] inputs;
+    private final int rowCount;
+
+    // Expected totals of one batch, assuming that all leaves of a tree are equally likely.
+    private double splitCount;
+    private double stepCount;
+    private double scannedSplitCount;
+    private double scalarSplitCount;
+
+    private TreeCosts(TreeEnsemble ensemble, InputColumn[] inputs, int rowCount) {
+        this.ensemble = ensemble;
+        this.inputs = inputs;
+        this.rowCount = rowCount;
+        int stride = Math.ceilDiv(ensemble.trees().size(), MAX_SAMPLED_TREE_COUNT);
+        for (int treeIndex = 0; treeIndex < ensemble.trees().size(); treeIndex += stride) {
+            TreeNode tree = ensemble.trees().get(treeIndex);
+            splitCount += stride * (tree.countLeaves() - 1.0);
+            countVisits(tree, tree.countLeaves(), stride, rowCount);
+        }
+    }
+
+    /** Returns at index {@code i} the algorithm for batches of {@code 2^i} to {@code 2^(i + 1) - 1} rows. */
+    static List<TreeAlgorithm> selectAlgorithms(TreeEnsemble ensemble) {
+        if (!TreeAlgorithm.SCAN.supportsEnsemble(ensemble)) {
+            return List.of(TreeAlgorithm.TRAVERSAL);
+        }
+        InputColumn[] inputs = InputColumn.compileInputs(ensemble);
+        List<TreeCosts> costsBySize = IntStream.range(0, BATCH_SIZE_CLASS_COUNT)
+                .mapToObj(log2 -> new TreeCosts(ensemble, inputs, (3 << log2) / 2))
+                .toList();
+        TreeAlgorithm largeBatchAlgorithm = costsBySize.getLast().findFastest();
+        return costsBySize.stream()
+                .map(costs -> {
+                    TreeAlgorithm fastest = costs.findFastest();
+                    double savedNanos = costs.estimateNanos(largeBatchAlgorithm) - costs.estimateNanos(fastest);
+                    return savedNanos > MIN_SAVED_NANOS ? fastest : largeBatchAlgorithm;
+                })
+                .toList();
+    }
+
+    private TreeAlgorithm findFastest() {
+        return Collections.min(List.of(TreeAlgorithm.values()), Comparator.comparingDouble(this::estimateNanos));
+    }
+
+    private double estimateNanos(TreeAlgorithm algorithm) {
+        double treeCount = ensemble.trees().size();
+        double valueCount = (double) rowCount
+                * Arrays.stream(inputs).filter(InputColumn::perCandidate).count();
+        return switch (algorithm) {
+            case SCAN -> (45 + 0.08 * rowCount) * scannedSplitCount + 25 * scalarSplitCount + 50 * treeCount;
+            case INDEX -> {
+                double tileNanos = 6.5 * splitCount + 150 * treeCount + 90.0 * inputs.length;
+                yield Math.ceilDiv(rowCount, BitmapIndex.MAX_ROW_COUNT) * tileNanos
+                        + 10 * valueCount
+                        + rowCount * treeCount;
+            }
+            case TRAVERSAL -> 6 * stepCount + 25.0 * inputs.length + 2 * valueCount;
+        };
+    }
+
+    /** Adds a subtree that {@code nodeRowCount} rows are expected to reach, {@code weight} times per batch. */
+    private void countVisits(TreeNode node, int leafCount, double weight, double nodeRowCount) {
+        if (!(node instanceof TreeNode.Split split)) {
+            return;
+        }
+        boolean dividesRows = rowCount > 1 && inputs[split.inputIndex()].perCandidate();
+        double visitCount = weight * -Math.expm1(-nodeRowCount);
+        stepCount += weight * nodeRowCount;
+        scannedSplitCount += dividesRows ? visitCount : 0;
+        scalarSplitCount += dividesRows ? 0 : weight * Math.min(nodeRowCount, 1);
+        int childLeafCount = split.left().countLeaves();
+        for (TreeNode child : List.of(split.left(), split.right())) {
+            double share = (double) childLeafCount / leafCount;
+            countVisits(
+                    child,
+                    childLeafCount,
+                    dividesRows ? weight : weight * share,
+                    dividesRows ? nodeRowCount * share : nodeRowCount);
+            childLeafCount = leafCount - childLeafCount;
+        }
+    }
+}

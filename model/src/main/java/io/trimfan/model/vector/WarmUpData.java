@@ -1,0 +1,109 @@
+package io.trimfan.model.vector;
+
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.PayloadBuilder;
+import io.trimfan.core.column.PresenceCount;
+import io.trimfan.core.column.RandomValues;
+import io.trimfan.model.LinearModel;
+import io.trimfan.model.Link;
+import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.tree.InputEncoding;
+import io.trimfan.model.tree.Precision;
+import io.trimfan.model.tree.TreeInput;
+import io.trimfan.model.tree.TreeNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Small models and batches that run every loop of every kernel zero, one and several times. C2 omits a path that it has
+ * not seen, so a warm-up on a real model would leave the kernels to deoptimize on the next model or batch size.
+ */
+final class WarmUpData {
+    static final int MAX_ROW_COUNT = Species.MAX_BIT_SIZE + 1;
+
+    private static final Signature SIGNATURE = createSignature();
+
+    private WarmUpData() {}
+
+    static LinearModel createLinearModel() {
+        List<LinearModel.Term> terms = SIGNATURE.getFeatures().stream()
+                .map(feature -> ImmutableDoubleArray.copyOf(Collections.nCopies(feature.getElementCount(), 0.5)))
+                .map(weights -> new LinearModel.Term(weights, 1))
+                .toList();
+        return new LinearModel(SIGNATURE, 0, terms, Link.IDENTITY);
+    }
+
+    /** Returns a single leaf, a tree that tests every input, and small trees that call the per-tree kernels more often. */
+    static TreeEnsemble createEnsemble(Precision precision) {
+        List<TreeInput> inputs = IntStream.range(0, SIGNATURE.getFeatures().size())
+                .filter(featureIndex ->
+                        !SIGNATURE.getFeatures().get(featureIndex).list())
+                .mapToObj(featureIndex -> new TreeInput(featureIndex, 0, InputEncoding.Numeric.IDENTITY))
+                .toList();
+        List<TreeNode> trees = new ArrayList<>(List.of(createTree(0, 0), createTree(inputs.size() / 2, inputs.size())));
+        for (int inputIndex = 0; inputIndex < inputs.size(); inputIndex += 7) {
+            trees.add(createTree(inputIndex, inputIndex + 3));
+        }
+        return new TreeEnsemble(SIGNATURE, precision, inputs, 0, trees, Link.IDENTITY);
+    }
+
+    static ColumnBatch[] createBatches() {
+        return new ColumnBatch[] {
+            createZeroBatch(), createBatch(1, 0), createBatch(2, 1), createBatch(8, 0.5), createBatch(70, 0.05)
+        };
+    }
+
+    /** Returns a large batch of nulls and zeros. Generating random values for it would take longer than the warm-up. */
+    private static ColumnBatch createZeroBatch() {
+        long valueSize = 0;
+        for (Feature feature : SIGNATURE.getFeatures()) {
+            long valueCount = feature.scope().isPerCandidate() ? MAX_ROW_COUNT : 1;
+            valueSize += feature.nullable() ? 0 : valueCount * feature.getValueSize();
+        }
+        long size =
+                Math.ceilDiv(PresenceCount.of(SIGNATURE.getFeatures()).countBits(MAX_ROW_COUNT), Byte.SIZE) + valueSize;
+        ColumnBatch batch = new ColumnBatch(SIGNATURE, SIGNATURE);
+        batch.wrap(NativeSegments.allocateAligned(size), MAX_ROW_COUNT);
+        return batch;
+    }
+
+    private static ColumnBatch createBatch(int rowCount, double nullFraction) {
+        return PayloadBuilder.buildBatch(
+                SIGNATURE, new RandomValues(rowCount, nullFraction).generateRows(SIGNATURE, rowCount));
+    }
+
+    private static TreeNode createTree(int firstInput, int endInput) {
+        int middle = (firstInput + endInput) / 2;
+        return firstInput == endInput
+                ? new TreeNode.Leaf(middle)
+                : new TreeNode.NumericSplit(
+                        middle,
+                        (middle % 2) - 0.5,
+                        middle % 3 == 0,
+                        createTree(firstInput, middle),
+                        createTree(middle + 1, endInput));
+    }
+
+    private static Signature createSignature() {
+        List<Feature> features = new ArrayList<>();
+        for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
+            for (boolean nullable : List.of(false, true)) {
+                for (ValueType type : ValueType.values()) {
+                    features.add(
+                            new Feature("f" + features.size(), scope, type, 0, false, nullable, Feature.DEFAULT_GROUP));
+                }
+            }
+            features.add(Feature.of("f" + features.size(), scope, ValueType.INT64)
+                    .asList()
+                    .asNullable());
+        }
+        return Signature.of(features);
+    }
+}
