@@ -62,17 +62,21 @@ public final class Bytes {
         }
     }
 
-    /** Returns the first {@code min(bitCount, 64)} bits at {@code offset}, which may be near the array's end. */
-    public static long getBits(byte[] bytes, int offset, int bitCount) {
-        long word = 0;
+    /** Returns the long at {@code offset}, with zeros for any of its bytes that are past the array's end. */
+    public static long getPaddedLong(byte[] bytes, int offset) {
         if (offset <= bytes.length - Long.BYTES) {
-            word = getLong(bytes, offset);
-        } else {
-            for (int index = bytes.length - 1; index >= offset; index--) {
-                word = (word << Byte.SIZE) | Byte.toUnsignedLong(bytes[index]);
-            }
+            return getLong(bytes, offset);
         }
-        return word & getLowMask(bitCount);
+        long word = 0;
+        for (int index = bytes.length - 1; index >= offset; index--) {
+            word = (word << Byte.SIZE) | Byte.toUnsignedLong(bytes[index]);
+        }
+        return word;
+    }
+
+    /** Returns the first {@code min(bitCount, 64)} bits at {@code offset}. */
+    public static long getBits(byte[] bytes, int offset, int bitCount) {
+        return bitCount >= Long.SIZE ? getLong(bytes, offset) : getPaddedLong(bytes, offset) & getLowMask(bitCount);
     }
 
     /** Returns a word whose lowest {@code min(bitCount, 64)} bits are set. */
@@ -87,9 +91,10 @@ public final class Bytes {
 
     /** Returns how many of the first {@code bitCount} bits at {@code offset} are set. */
     public static int countBits(byte[] bytes, int offset, int bitCount) {
-        int count = 0;
-        for (int bit = 0; bit < bitCount; bit += Long.SIZE) {
-            count += Long.bitCount(getBits(bytes, offset + (bit >>> 3), bitCount - bit));
+        int wordCount = bitCount >>> 6;
+        int count = Long.bitCount(getBits(bytes, offset + wordCount * Long.BYTES, bitCount & 63));
+        for (int word = 0; word < wordCount; word++) {
+            count += Long.bitCount(getLong(bytes, offset + word * Long.BYTES));
         }
         return count;
     }

@@ -27,14 +27,14 @@ public final class ReuseDecoder {
     /** The rows that are neither inline nor cached. A payload that adds them to its inline rows nearly always succeeds. */
     public record MissingRows(BitSet rows) implements Result {}
 
-    private final RowCache cache;
+    private final TrimmedRowCache cache;
     private final LruCache<Signature, PayloadAssembler> assemblers =
             new LruCache<>(MAX_SIGNATURE_COUNT, PayloadAssembler::new);
     private final RowBatch rows = new RowBatch();
     private MemorySegment output = MemorySegment.NULL;
     private int meanRowSize;
 
-    public ReuseDecoder(RowCache cache) {
+    public ReuseDecoder(TrimmedRowCache cache) {
         this.cache = cache;
     }
 

@@ -6,7 +6,9 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupTrimmer;
 import io.trimfan.core.row.PackedRows;
 import io.trimfan.core.snapshot.Projection;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReuseEncoder {
     private static final int MAX_SIGNATURE_COUNT = 512;
     private static final int MAX_TRIMMER_COUNT = 4_096;
+    private static final int MAX_IDLE_BATCH_COUNT = 128;
+    private static final int MAX_IDLE_BATCH_SIZE = 1 << 20;
 
     private record Conversion(GroupLayout source, GroupLayout target) {}
 
@@ -21,11 +25,10 @@ public final class ReuseEncoder {
             new LruCache<>(MAX_SIGNATURE_COUNT, ReuseFormat::createLayouts);
     private final LruCache<Conversion, GroupTrimmer> trimmers =
             new LruCache<>(MAX_TRIMMER_COUNT, key -> new GroupTrimmer(key.source(), key.target()));
-    private final RowBatch rows = new RowBatch();
-    private long payloadCount;
+    private final Deque<RowBatch> idleBatches = new ArrayDeque<>();
 
     /**
-     * Returns the reuse form of {@code projection}, valid until the next call of this method or of its projector. Returns
+     * Returns the reuse form of {@code projection}, which outlives the projection and is valid until it is released. Returns
      * null if nothing can be reused: there are no rows, no candidate feature is read, or the caller replaced one.
      */
     public @Nullable ReusePayload preparePayload(Projection projection) {
@@ -38,7 +41,13 @@ public final class ReuseEncoder {
             PackedRows source = sources.get(groups.size());
             groups.add(new ReusePayload.Group(source, trimmers.getValue(new Conversion(source.layout(), target))));
         }
-        long sequenceNumber = ++payloadCount;
-        return new ReusePayload(projection, groups, rows, () -> payloadCount == sequenceNumber);
+        RowBatch batch = idleBatches.isEmpty() ? new RowBatch() : idleBatches.pop();
+        return new ReusePayload(projection, groups, batch, this::recycleBatch);
+    }
+
+    private void recycleBatch(RowBatch batch) {
+        if (idleBatches.size() < MAX_IDLE_BATCH_COUNT && batch.getRetainedSize() <= MAX_IDLE_BATCH_SIZE) {
+            idleBatches.push(batch);
+        }
     }
 }

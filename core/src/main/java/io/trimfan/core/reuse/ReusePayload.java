@@ -4,44 +4,54 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.trimfan.core.Bytes;
+import io.trimfan.core.Prefetch;
 import io.trimfan.core.column.PayloadColumns;
 import io.trimfan.core.row.GroupTrimmer;
 import io.trimfan.core.row.PackedRows;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.Projection;
+import io.trimfan.core.snapshot.Unscored;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * The reuse payloads of one projection. A leaf's payload is the shared part, followed directly by an inline part with
  * the rows that this leaf is expected to lack. A row is trimmed when a first inline part needs it. Row numbers are those
- * of the projection.
+ * of the projection. Every inline part also has the rows with cold-start values, which no leaf caches.
  */
 public final class ReusePayload {
     private static final int SAMPLE_ROW_COUNT = 16;
 
     record Group(PackedRows source, GroupTrimmer trimmer) {}
 
-    private final Projection projection;
     private final List<Group> groups;
     private final RowBatch rows;
-    private final BooleanSupplier isLatest;
-    private final PayloadColumns plainColumns;
+    private final Consumer<RowBatch> recycler;
+    private final int rowCount;
+    private final int plainSize;
+    private final List<Unscored> unscored;
     private final BitSet uncacheableRows = new BitSet(0);
+    private boolean released;
 
-    ReusePayload(Projection projection, List<Group> groups, RowBatch rows, BooleanSupplier isLatest) {
-        this.projection = projection;
+    ReusePayload(Projection projection, List<Group> groups, RowBatch rows, Consumer<RowBatch> recycler) {
+
         this.groups = groups;
         this.rows = rows;
-        this.isLatest = isLatest;
-        plainColumns = projection.getNonCandidatePayload();
+        this.recycler = recycler;
+        unscored = projection.getUnscored();
+        rowCount = projection.getRowCount();
+        PayloadColumns plain = projection.getNonCandidatePayload();
+        plainSize = plain.getSize();
+        rows.plainColumns = Bytes.ensureCapacity(rows.plainColumns, plainSize);
+        plain.writeTo(MemorySegment.ofArray(rows.plainColumns));
+
         FetchedRows candidates = projection.getSnapshot().candidates();
         BitSet coldStart = projection.getSnapshot().findColdStartCandidates(List.of(projection.getSignature()));
-        rows.reset(projection.getRowCount());
+        rows.reset(rowCount);
         for (int row = 0; row < rows.rowCount; row++) {
             int candidate = projection.getCandidateIndex(row);
             long revision = coldStart.get(candidate) ? ReuseFormat.NO_REVISION : candidates.getRevision(candidate);
@@ -53,16 +63,7 @@ public final class ReusePayload {
     }
 
     public int getRowCount() {
-        return projection.getRowCount();
-    }
-
-    public long getEntityId(int row) {
-        return rows.getEntityId(row);
-    }
-
-    /** Returns 0 for a row with cold-start values, which every inline part includes and no leaf caches. */
-    public long getRevision(int row) {
-        return rows.getRevision(row);
+        return rowCount;
     }
 
     /** Estimates the plain payload's size from a sample of rows. Measuring it would read every row. */
@@ -75,21 +76,22 @@ public final class ReusePayload {
         for (Group group : groups) {
             rowSize -= Integer.BYTES + (double) group.trimmer().getPaddingBitCount() / Byte.SIZE;
         }
-        return plainColumns.getSize() + Math.round(rowSize * getRowCount());
+        return plainSize + Math.round(rowSize * getRowCount());
     }
 
     public int getSharedSize() {
-        return Integer.BYTES + plainColumns.getSize() + getRowCount() * ReuseFormat.KEY_SIZE;
+        return Integer.BYTES + plainSize + getRowCount() * ReuseFormat.KEY_SIZE;
     }
 
     /** Writes {@link #getSharedSize} bytes at offset 0 of {@code target}. */
     public void writeSharedPart(MemorySegment target) {
-        checkLatest();
-        plainColumns.writeTo(target.asSlice(Integer.BYTES));
+        checkNotReleased();
+
         target.asByteBuffer()
                 .order(LITTLE_ENDIAN)
-                .putInt(0, plainColumns.getSize())
-                .put(Integer.BYTES + plainColumns.getSize(), rows.keys, 0, rows.getKeySize());
+                .putInt(plainSize)
+                .put(rows.plainColumns, 0, plainSize)
+                .put(rows.keys, 0, rows.getKeySize());
     }
 
     public int getInlineSize(BitSet inlineRows) {
@@ -107,6 +109,29 @@ public final class ReusePayload {
         }
     }
 
+    /** Converts the candidate indexes that answer a {@link RowQuery} to rows. They differ if a candidate is unscored. */
+    public BitSet toRows(BitSet candidateIndexes) {
+        BitSet selectedRows = new BitSet(rowCount);
+        int skippedCount = 0;
+        for (int index = candidateIndexes.nextSetBit(0); index >= 0; index = candidateIndexes.nextSetBit(index + 1)) {
+            while (skippedCount < unscored.size() && unscored.get(skippedCount).index() < index) {
+                skippedCount++;
+            }
+            if (skippedCount == unscored.size() || unscored.get(skippedCount).index() != index) {
+                selectedRows.set(index - skippedCount);
+            }
+        }
+        return selectedRows;
+    }
+
+    /** Returns this payload's memory to its encoder, on the encoder's thread. Omitting the call only causes garbage. */
+    public void release() {
+        if (!released) {
+            released = true;
+            recycler.accept(rows);
+        }
+    }
+
     private BitSet addUncacheable(BitSet inlineRows) {
         BitSet included = inlineRows.get(0, getRowCount());
         included.or(uncacheableRows);
@@ -115,7 +140,14 @@ public final class ReusePayload {
 
     /** Makes the rows available, and returns their total size. */
     private int trimRows(BitSet included) {
-        checkLatest();
+        checkNotReleased();
+        for (Group group : groups) {
+            long sum = 0;
+            for (int row = included.nextSetBit(0); row >= 0; row = included.nextSetBit(row + 1)) {
+                sum += rows.isAvailable(row) ? 0 : group.source().touchRow(row);
+            }
+            Prefetch.consumeSum(sum);
+        }
         int size = 0;
         for (int row = included.nextSetBit(0); row >= 0; row = included.nextSetBit(row + 1)) {
             if (!rows.isAvailable(row)) {
@@ -139,8 +171,7 @@ public final class ReusePayload {
         rows.commitRow(row, size);
     }
 
-    private void checkLatest() {
-        projection.checkLatest();
-        checkState(isLatest.getAsBoolean(), "a later call of preparePayload has reused this payload's rows");
+    private void checkNotReleased() {
+        checkState(!released, "the reuse payload has been released");
     }
 }

@@ -1,12 +1,16 @@
 package io.trimfan.core.reuse;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.trimfan.core.Bytes;
 import java.util.Arrays;
 
 /** The keys of one payload's rows, and those of its trimmed rows that are available so far. Reusable scratch memory. */
 final class RowBatch {
     int rowCount;
+
+    /** On the root, the encoded columns of the user, context and pair features. */
+    byte[] plainColumns = new byte[0];
 
     /** The keys in their wire format. */
     byte[] keys = new byte[0];
@@ -21,11 +25,8 @@ final class RowBatch {
     int[] sizes = new int[0];
 
     // By row, for the cache's use during one call.
-    int[] hashes = new int[0];
+    long[] hashes = new long[0];
     int[] locations = new int[0];
-
-    /** Keeps the JIT compiler from removing loads whose only purpose is to fill the CPU cache. */
-    long prefetchSum;
 
     void reset(int newRowCount) {
         rowCount = newRowCount;
@@ -33,9 +34,13 @@ final class RowBatch {
         keys = Bytes.ensureCapacity(keys, getKeySize());
         offsets = Ints.ensureCapacity(offsets, rowCount, 0);
         sizes = Ints.ensureCapacity(sizes, rowCount, 0);
-        hashes = Ints.ensureCapacity(hashes, rowCount, 0);
+        hashes = Longs.ensureCapacity(hashes, rowCount, 0);
         locations = Ints.ensureCapacity(locations, rowCount, 0);
         Arrays.fill(sizes, 0, rowCount, 0);
+    }
+
+    long getRetainedSize() {
+        return (long) plainColumns.length + keys.length + bytes.length;
     }
 
     int getKeySize() {

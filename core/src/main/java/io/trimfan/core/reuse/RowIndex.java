@@ -1,11 +1,13 @@
 package io.trimfan.core.reuse;
 
+import io.trimfan.core.Prefetch;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * An off-heap map from 32-bit hashes to the locations of cached rows, with linear probing. A slot holds both, so a
+ * An off-heap map from hashes to the locations of cached rows, with linear probing. A slot holds a location and
+ * the high bits of its hash, so a
  * lookup reads no row and usually one cache line. Distinct keys may share a hash: the caller compares the row's key,
  * and continues from the next slot if it differs.
  */
@@ -15,9 +17,11 @@ final class RowIndex {
 
     private final ByteBuffer slots;
     private final int slotCount;
+    private final long locationMask;
     private int entryCount;
 
-    RowIndex(Arena arena, int slotCount) {
+    RowIndex(Arena arena, int slotCount, int maxLocation) {
+        locationMask = -1L >>> Long.numberOfLeadingZeros(maxLocation);
         this.slotCount = slotCount;
         slots = arena.allocate((long) slotCount * SLOT_SIZE).asByteBuffer().order(ByteOrder.nativeOrder());
     }
@@ -30,8 +34,8 @@ final class RowIndex {
         return entryCount >= slotCount / 4 * 3;
     }
 
-    int getHomeSlot(int hash) {
-        return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
+    int getHomeSlot(long hash) {
+        return (int) (((hash >>> Integer.SIZE) * slotCount) >>> Integer.SIZE);
     }
 
     int getNextSlot(int slot) {
@@ -39,16 +43,29 @@ final class RowIndex {
     }
 
     /** Returns the first slot from {@code firstSlot} that has {@code hash} or is empty. */
-    int findSlot(int hash, int firstSlot) {
+    int findSlot(long hash, int firstSlot) {
         int slot = firstSlot;
-        while (getHash(slot) != hash && getLocation(slot) != NO_LOCATION) {
+        for (long entry = getEntry(slot); entry != 0 && ((entry ^ hash) & ~locationMask) != 0; entry = getEntry(slot)) {
             slot = getNextSlot(slot);
         }
         return slot;
     }
 
+    /** Returns the location of the first entry with {@code hash}, or {@link #NO_LOCATION}. */
+    int findFirstLocation(long hash) {
+        return getLocation(findSlot(hash, getHomeSlot(hash)));
+    }
+
+    void prefetchSlots(long[] hashes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += getEntry(getHomeSlot(hashes[index]));
+        }
+        Prefetch.consumeSum(sum);
+    }
+
     /** Returns the slot of an entry that exists. */
-    int findEntry(int hash, int location) {
+    int findEntry(long hash, int location) {
         int slot = getHomeSlot(hash);
         while (getLocation(slot) != location) {
             slot = getNextSlot(slot);
@@ -57,14 +74,14 @@ final class RowIndex {
     }
 
     int getLocation(int slot) {
-        return slots.getInt(slot * SLOT_SIZE);
+        return (int) (getEntry(slot) & locationMask);
     }
 
     void setLocation(int slot, int location) {
-        slots.putInt(slot * SLOT_SIZE, location);
+        setSlot(slot, getEntry(slot), location);
     }
 
-    void addEntry(int hash, int location) {
+    void addEntry(long hash, int location) {
         setSlot(findEntry(hash, NO_LOCATION), hash, location);
         entryCount++;
     }
@@ -73,8 +90,8 @@ final class RowIndex {
     void removeEntry(int removedSlot) {
         int gap = removedSlot;
         for (int slot = getNextSlot(gap); getLocation(slot) != NO_LOCATION; slot = getNextSlot(slot)) {
-            if (getDistance(getHomeSlot(getHash(slot)), slot) >= getDistance(gap, slot)) {
-                setSlot(gap, getHash(slot), getLocation(slot));
+            if (getDistance(getHomeSlot(getEntry(slot)), slot) >= getDistance(gap, slot)) {
+                setSlot(gap, getEntry(slot), getLocation(slot));
                 gap = slot;
             }
         }
@@ -82,12 +99,12 @@ final class RowIndex {
         entryCount--;
     }
 
-    private int getHash(int slot) {
-        return slots.getInt(slot * SLOT_SIZE + Integer.BYTES);
+    private long getEntry(int slot) {
+        return slots.getLong(slot * SLOT_SIZE);
     }
 
-    private void setSlot(int slot, int hash, int location) {
-        slots.putInt(slot * SLOT_SIZE, location).putInt(slot * SLOT_SIZE + Integer.BYTES, hash);
+    private void setSlot(int slot, long hash, int location) {
+        slots.putLong(slot * SLOT_SIZE, (hash & ~locationMask) | location);
     }
 
     private int getDistance(int fromSlot, int toSlot) {

@@ -1,13 +1,16 @@
 package io.trimfan.core.reuse;
 
+import static io.trimfan.core.Prefetch.CACHE_LINE_SIZE;
 import static io.trimfan.core.reuse.RowIndex.NO_LOCATION;
 
+import io.trimfan.core.Prefetch;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 
-/** The memory and the CLOCK eviction of a {@link RowCache}, which does the locking. */
+/** The memory and the CLOCK eviction of a {@link TrimmedRowCache}, which does the locking. */
 final class RowRing {
     /*
      * Entries of any size lie back to back in a ring of chunks. The hand moves through the current chunk, evicts
@@ -23,7 +26,7 @@ final class RowRing {
     private static final int HEADER_SIZE = 24;
     private static final int REFERENCED = Integer.MIN_VALUE;
     private static final int ALIGNMENT = 8;
-    private static final int CACHE_LINE_SIZE = 64;
+
     private static final int MAX_CHUNK_SIZE = 4 << 20;
     private static final int MIN_CHUNK_COUNT = 16;
     private static final int INDEX_FRACTION = 16;
@@ -31,12 +34,15 @@ final class RowRing {
     /** Bounds one insertion's time. A row is not cached if the hand meets this many referenced entries first. */
     private static final int MAX_SURVIVOR_COUNT = 128;
 
+    private static final int VICTIM_PREFETCH_SIZE = 16 << 10;
+
     private final Arena arena;
     private final RowIndex index;
     private final long indexSize;
     private final int chunkSize;
     private final int chunkShift;
     private final int[] chunkEnds;
+    private final int[] victimSlots = new int[VICTIM_PREFETCH_SIZE / HEADER_SIZE];
 
     /** The chunks that the hand has reached so far. */
     private ByteBuffer[] chunks = new ByteBuffer[0];
@@ -45,11 +51,12 @@ final class RowRing {
     private int currentChunk;
     private int writeOffset;
     private int handOffset;
+    private int prefetchedVictimCount;
 
     RowRing(Arena arena, long capacity) {
         this.arena = arena;
         indexSize = capacity / INDEX_FRACTION;
-        index = new RowIndex(arena, (int) (indexSize / RowIndex.SLOT_SIZE));
+        index = new RowIndex(arena, (int) (indexSize / RowIndex.SLOT_SIZE), (int) ((capacity - indexSize) / ALIGNMENT));
         chunkSize = (int) Math.min(Long.highestOneBit(capacity / MIN_CHUNK_COUNT), MAX_CHUNK_SIZE);
         chunkShift = Integer.numberOfTrailingZeros(chunkSize / ALIGNMENT);
         chunkEnds = new int[(int) ((capacity - indexSize) / chunkSize)];
@@ -71,17 +78,36 @@ final class RowRing {
     /** Computes the hashes that the other methods need, and starts loading their index slots. */
     void prefetchSlots(int tag, RowBatch batch) {
         for (int row = 0; row < batch.rowCount; row++) {
-            batch.hashes[row] = computeHash(tag, batch.getEntityId(row), batch.getRevision(row));
+            batch.hashes[row] = addTag(RowQuery.hashKey(batch.getEntityId(row), batch.getRevision(row)), tag);
         }
-        long sum = 0;
-        for (int row = 0; row < batch.rowCount; row++) {
-            sum += index.getLocation(index.getHomeSlot(batch.hashes[row]));
+        index.prefetchSlots(batch.hashes, batch.rowCount);
+    }
+
+    /**
+     * Returns the indexes of the key hashes that are not in the index, and overwrites {@code hashes}. Of the entries it
+     * touches only those that the hand is about to reach, to keep them until the payload arrives.
+     */
+    BitSet findMissingRows(int tag, long[] hashes) {
+        for (int row = 0; row < hashes.length; row++) {
+            hashes[row] = addTag(hashes[row], tag);
         }
-        batch.prefetchSum = sum;
+        index.prefetchSlots(hashes, hashes.length);
+        BitSet missingRows = new BitSet(hashes.length);
+        int nextChunk = getNextChunk();
+        for (int row = 0; row < hashes.length; row++) {
+            int location = index.findFirstLocation(hashes[row]);
+            if (location == NO_LOCATION) {
+                missingRows.set(row);
+            } else if (getChunkIndex(location) == currentChunk || getChunkIndex(location) == nextChunk) {
+                markReferenced(getChunk(location), getOffset(location));
+            }
+        }
+        return missingRows;
     }
 
     /** Caches the rows that are available in {@code batch}. */
     void insertRows(int tag, RowBatch batch) {
+
         for (int row = 0; row < batch.rowCount; row++) {
             if (!batch.isAvailable(row) || batch.getRevision(row) == ReuseFormat.NO_REVISION) {
                 continue;
@@ -104,16 +130,13 @@ final class RowRing {
 
     /**
      * Copies into {@code batch} the cached rows that it lacks. Concurrent calls race only to set the same bit.
-     *
-     * <p>Java has no prefetch instruction. Each level of indirection is therefore first read in a loop of independent
-     * loads, whose cache misses the CPU overlaps. {@code expectedRowSize} says how far to read.
+     * {@code expectedRowSize} says how much of each entry to prefetch.
      */
     void copyRows(int tag, RowBatch batch, int expectedRowSize) {
         for (int row = 0; row < batch.rowCount; row++) {
-            int hash = batch.hashes[row];
-            batch.locations[row] = index.getLocation(index.findSlot(hash, index.getHomeSlot(hash)));
+            batch.locations[row] = index.findFirstLocation(batch.hashes[row]);
         }
-        batch.prefetchSum = prefetchEntries(batch.locations, batch.rowCount, HEADER_SIZE + expectedRowSize);
+        prefetchEntries(batch.locations, batch.rowCount, HEADER_SIZE + expectedRowSize);
         for (int row = 0; row < batch.rowCount; row++) {
             if (!batch.isAvailable(row)) {
                 copyRow(tag, batch, row);
@@ -121,19 +144,33 @@ final class RowRing {
         }
     }
 
-    private long prefetchEntries(int[] locations, int count, int entrySize) {
+    private void prefetchEntries(int[] locations, int count, int entrySize) {
         long sum = 0;
         for (int row = 0; row < count; row++) {
             if (locations[row] != NO_LOCATION) {
                 ByteBuffer chunk = getChunk(locations[row]);
                 int start = getOffset(locations[row]);
-                int end = Math.min(start + entrySize + CACHE_LINE_SIZE, chunkSize);
-                for (int offset = start; offset < end; offset += CACHE_LINE_SIZE) {
-                    sum += chunk.get(offset);
-                }
+                sum += touchLines(chunk, start, Math.min(start + entrySize + CACHE_LINE_SIZE, chunkSize));
             }
         }
-        return sum;
+        Prefetch.consumeSum(sum);
+    }
+
+    /** Starts loading the next entries at the hand, and the index slots that refer to them. */
+    private void prefetchVictims() {
+        ByteBuffer chunk = chunks[currentChunk];
+        int end = Math.min(handOffset + VICTIM_PREFETCH_SIZE, chunkEnds[currentChunk]);
+        long sum = touchLines(chunk, handOffset, end);
+        int count = 0;
+        for (int offset = handOffset; offset < end; count++) {
+            victimSlots[count] = index.getHomeSlot(computeEntryHash(chunk, offset));
+            offset += getEntrySize(getRowSize(chunk, offset));
+        }
+        for (int victim = 0; victim < count; victim++) {
+            sum += index.getLocation(victimSlots[victim]);
+        }
+        Prefetch.consumeSum(sum);
+        prefetchedVictimCount = count;
     }
 
     private void copyRow(int tag, RowBatch batch, int row) {
@@ -153,7 +190,7 @@ final class RowRing {
     }
 
     private int findLocation(int tag, RowBatch batch, int row) {
-        int hash = batch.hashes[row];
+        long hash = batch.hashes[row];
         int slot = index.findSlot(hash, index.getHomeSlot(hash));
         while (index.getLocation(slot) != NO_LOCATION && !hasKey(index.getLocation(slot), tag, batch, row)) {
             slot = index.findSlot(hash, index.getNextSlot(slot));
@@ -188,14 +225,14 @@ final class RowRing {
 
     /** Evicts or keeps the entry at the hand. Returns whether it was kept. */
     private boolean advanceHand() {
+        if (prefetchedVictimCount == 0) {
+            prefetchVictims();
+        }
+        prefetchedVictimCount--;
         ByteBuffer chunk = chunks[currentChunk];
         int rowSize = getRowSize(chunk, handOffset);
         int entrySize = getEntrySize(rowSize);
-        int hash = computeHash(
-                chunk.getInt(handOffset + TAG_OFFSET),
-                chunk.getLong(handOffset),
-                chunk.getLong(handOffset + REVISION_OFFSET));
-        int slot = index.findEntry(hash, toLocation(handOffset));
+        int slot = index.findEntry(computeEntryHash(chunk, handOffset), toLocation(handOffset));
         boolean referenced = isReferenced(chunk, handOffset);
         if (referenced) {
             chunk.put(writeOffset, chunk, handOffset, entrySize).putInt(writeOffset + SIZE_OFFSET, rowSize);
@@ -209,7 +246,7 @@ final class RowRing {
     }
 
     private void advanceChunk() {
-        int nextChunk = (currentChunk + 1) % chunkEnds.length;
+        int nextChunk = getNextChunk();
         if (nextChunk == chunks.length) {
             allocateChunk();
         }
@@ -231,7 +268,15 @@ final class RowRing {
     }
 
     private ByteBuffer getChunk(int location) {
-        return chunks[(location - 1) >>> chunkShift];
+        return chunks[getChunkIndex(location)];
+    }
+
+    private int getChunkIndex(int location) {
+        return (location - 1) >>> chunkShift;
+    }
+
+    private int getNextChunk() {
+        return (currentChunk + 1) % chunkEnds.length;
     }
 
     private int getOffset(int location) {
@@ -257,8 +302,20 @@ final class RowRing {
         return (HEADER_SIZE + rowSize + ALIGNMENT - 1) & -ALIGNMENT;
     }
 
-    static int computeHash(int tag, long entityId, long revision) {
-        long hash = (entityId * 0x9E37_79B9_7F4A_7C15L + revision) * 0xBF58_476D_1CE4_E5B9L + tag;
-        return (int) (((hash ^ (hash >>> 31)) * 0x94D0_49BB_1331_11EBL) >>> Integer.SIZE);
+    private static long touchLines(ByteBuffer chunk, int fromOffset, int toOffset) {
+        long sum = 0;
+        for (int offset = fromOffset; offset < toOffset; offset += CACHE_LINE_SIZE) {
+            sum += chunk.get(offset);
+        }
+        return sum;
+    }
+
+    private static long computeEntryHash(ByteBuffer chunk, int offset) {
+        long keyHash = RowQuery.hashKey(chunk.getLong(offset), chunk.getLong(offset + REVISION_OFFSET));
+        return addTag(keyHash, chunk.getInt(offset + TAG_OFFSET));
+    }
+
+    private static long addTag(long keyHash, int tag) {
+        return keyHash + ((tag * 0x9E37_79B9_7F4A_7C15L) << RowQuery.HASH_SHIFT);
     }
 }

@@ -3,6 +3,7 @@ package io.trimfan.core.row;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import io.trimfan.core.Prefetch;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.column.ColumnSource;
 import io.trimfan.core.column.PayloadWriter;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * are feature indexes of the layout. It reuses its memory, and is not thread-safe.
  */
 public final class GroupTransposer implements ColumnSource {
-    private static final int CACHE_LINE_SIZE = 64;
+
     private static final int BLOCK_ROW_COUNT = 64;
 
     private final GroupLayout layout;
@@ -54,9 +55,12 @@ public final class GroupTransposer implements ColumnSource {
         }
         for (int fromRow = 0; fromRow < rowCount; fromRow += BLOCK_ROW_COUNT) {
             int toRow = Math.min(fromRow + BLOCK_ROW_COUNT, rowCount);
+            long sum = 0;
             for (int row = fromRow; row < toRow; row++) {
                 cursors[row] = rows.offsets()[row] + layout.prefixSize;
+                sum += rows.touchRow(row);
             }
+            Prefetch.consumeSum(sum);
             for (SectionColumns section : sections) {
                 section.loadRows(rows, cursors, fromRow, toRow);
             }
@@ -98,7 +102,7 @@ public final class GroupTransposer implements ColumnSource {
         int first = 0;
         for (int last = 0; last < members.length; last++) {
             int end = offsets[members[last]] + layout.features[members[last]].getValueSize();
-            if (last + 1 < members.length && offsets[members[last + 1]] - end < CACHE_LINE_SIZE) {
+            if (last + 1 < members.length && offsets[members[last + 1]] - end < Prefetch.CACHE_LINE_SIZE) {
                 continue;
             }
             int start = offsets[members[first]];

@@ -83,7 +83,7 @@ public final class GroupTrimmer {
             outputEnd = copyPresence(section, input, inputOffset, output, outputEnd);
         }
         for (int word = 0; word < sourceWordOffsets.length; word++) {
-            long bits = Bytes.getBits(input, inputOffset + sourceWordOffsets[word], Long.SIZE);
+            long bits = Bytes.getPaddedLong(input, inputOffset + sourceWordOffsets[word]);
             Bytes.setLong(output, outputOffset + targetWordOffsets[word], bits);
         }
         return copyValues(input, inputOffset, output, outputOffset + target.prefixSize) - outputOffset;
@@ -96,7 +96,7 @@ public final class GroupTrimmer {
         long pendingBits = 0;
         int pendingCount = 0;
         for (int word = 0; word < masks.length; word++) {
-            long bits = Long.compress(Bytes.getBits(input, inputOffset + word * Long.BYTES, Long.SIZE), masks[word]);
+            long bits = Long.compress(Bytes.getPaddedLong(input, inputOffset + word * Long.BYTES), masks[word]);
             int shift = pendingCount;
             pendingBits |= bits << shift;
             pendingCount += Long.bitCount(masks[word]);

@@ -1,11 +1,30 @@
 package io.trimfan.core.row;
 
-/** A view of well-formed packed groups of one layout: row {@code i} starts at {@code offsets[i]} in {@code arrays[i]}. */
+import io.trimfan.core.Prefetch;
+
+/**
+ * A view of well-formed packed groups of one layout. Row {@code i} starts at {@code offsets[i]} in {@code arrays[i]},
+ * and its int32 size precedes it.
+ */
 @SuppressWarnings("ArrayRecordComponent") // A parameter object for inner loops, which is never compared.
 public record PackedRows(GroupLayout layout, byte[][] arrays, int[] offsets, int rowCount) {
+    /** Past this size, the hardware prefetcher has recognized the sequential reads. */
+    private static final int MAX_PREFETCH_SIZE = 2_048;
+
+    /** Returns a view for the caller to fill. */
+    public static PackedRows allocateRows(GroupLayout layout, int rowCount) {
+        return new PackedRows(layout, new byte[rowCount][], new int[rowCount], rowCount);
+    }
+
+    /** Starts loading a row into the CPU cache, and returns a value for {@link Prefetch#consumeSum}. */
+    public int touchRow(int row) {
+        int size = Math.min(RowFormat.getGroupSize(arrays[row], offsets[row]), MAX_PREFETCH_SIZE);
+        return Prefetch.touchLines(arrays[row], offsets[row], offsets[row] + size);
+    }
+
     /** Returns a view of the given rows. */
     public PackedRows selectRows(int[] rows) {
-        PackedRows selected = new PackedRows(layout, new byte[rows.length][], new int[rows.length], rows.length);
+        PackedRows selected = allocateRows(layout, rows.length);
         for (int index = 0; index < rows.length; index++) {
             selected.arrays[index] = arrays[rows[index]];
             selected.offsets[index] = offsets[rows[index]];

@@ -1,11 +1,13 @@
 package io.trimfan.core.row;
 
+import io.trimfan.core.Prefetch;
 import io.trimfan.core.value.FeatureValue;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One revision of an entity: an immutable, validated view of a stored row's bytes. */
 public final class Row {
@@ -22,6 +24,18 @@ public final class Row {
     public static Row of(long revision, List<PackedGroup> groups) {
         GroupLayout[] layouts = groups.stream().map(PackedGroup::layout).toArray(GroupLayout[]::new);
         return new Row(revision, layouts, RowFormat.encode(revision, groups));
+    }
+
+    /** Starts loading the objects of {@code rows} into the CPU cache, one level of indirection at a time. */
+    public static void prefetchRows(@Nullable Row[] rows) {
+        long sum = 0;
+        for (Row row : rows) {
+            sum += row == null ? 0 : row.revision;
+        }
+        for (Row row : rows) {
+            sum += row == null ? 0 : row.layouts.length + row.bytes.length;
+        }
+        Prefetch.consumeSum(sum);
     }
 
     public long getRevision() {

@@ -69,11 +69,24 @@ final class SparseColumns extends SectionColumns {
             offset += Bytes.countBits(presence.getBytes(), presence.getColumnOffset(column), rowCount) * width;
         }
         columnValues = Bytes.ensureCapacity(columnValues, offset);
+        // A constant width lets the JIT compiler specialize the loop for the most common type, float32.
+        if (width == Float.BYTES) {
+            scatterValues(Float.BYTES);
+        } else {
+            scatterValues(width);
+        }
+    }
+
+    private void scatterValues(int width) {
+        int[] columns = columnByValue;
+        int[] offsets = columnOffsets;
+        byte[] source = rowValues;
+        byte[] target = columnValues;
         for (int index = 0; index < valueCount; index++) {
-            int slot = columnByValue[index] + 1;
-            int target = columnOffsets[slot];
-            columnOffsets[slot] = target + width;
-            Bytes.setElement(columnValues, target, width, Bytes.getElement(rowValues, index * width, width));
+            int slot = columns[index] + 1;
+            int offset = offsets[slot];
+            offsets[slot] = offset + width;
+            Bytes.setElement(target, offset, width, Bytes.getElement(source, index * width, width));
         }
     }
 

@@ -5,6 +5,7 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import io.trimfan.core.Bytes;
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -33,11 +34,14 @@ final class WordMatrix {
         wordCount = Math.ceilDiv(columnCount, 1 << tileShift);
     }
 
-    /** Makes room for {@code rowCount} rows. The elements of a row that is not loaded are undefined. */
+    /** Makes room for {@code rowCount} rows.  */
     void reset(int rowCount) {
         // An odd number of words keeps the stores of one row out of each other's CPU cache sets.
         columnStride = (Math.ceilDiv(rowCount, 1 << tileShift) | 1) * Long.BYTES;
-        bytes = Bytes.ensureCapacity(bytes, ((long) columnStride << tileShift) * wordCount);
+        long size = ((long) columnStride << tileShift) * wordCount;
+        bytes = Bytes.ensureCapacity(bytes, size);
+        // A sequential fill brings the array into the CPU cache faster than the strided stores of loadRow would.
+        Arrays.fill(bytes, 0, (int) size, (byte) 0);
     }
 
     void loadRow(int row, byte[] source, int sourceOffset) {
@@ -48,7 +52,7 @@ final class WordMatrix {
         for (int word = 0; word < lastWord; word++, offset += tileStride) {
             Bytes.setLong(target, offset, Bytes.getLong(source, sourceOffset + word * Long.BYTES));
         }
-        Bytes.setLong(target, offset, Bytes.getBits(source, sourceOffset + lastWord * Long.BYTES, Long.SIZE));
+        Bytes.setLong(target, offset, Bytes.getPaddedLong(source, sourceOffset + lastWord * Long.BYTES));
     }
 
     /** Turns the loaded rows into columns. */

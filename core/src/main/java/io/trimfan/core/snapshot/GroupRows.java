@@ -57,17 +57,19 @@ final class GroupRows {
 
     private PackedRows repackRows(int[] entities, FeatureRun run) {
         GroupLayout layout = GroupLayout.of(new FeatureGroup(run.getScope(), run.getGroupName(), run.getFeatures()));
-        byte[][] repacked = new byte[entities.length][];
+        PackedRows repacked = PackedRows.allocateRows(layout, entities.length);
         for (Variant variant : variants) {
             for (int row = 0; row < entities.length; row++) {
                 int entity = entities[row];
                 if (variant.entities().get(entity)) {
                     GroupReader reader = GroupReader.of(variant.layout(), arrays[entity], offsets[entity]);
-                    repacked[row] = PackedGroup.of(layout, reader.toValues()).bytes();
+                    Row copy = Row.of(0, List.of(PackedGroup.of(layout, reader.toValues())));
+                    repacked.arrays()[row] = copy.getBytes();
+                    repacked.offsets()[row] = copy.getGroupOffset(0);
                 }
             }
         }
-        return new PackedRows(layout, repacked, new int[entities.length], entities.length);
+        return repacked;
     }
 
     private Variant getVariant(GroupLayout layout) {

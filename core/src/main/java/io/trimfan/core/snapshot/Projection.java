@@ -115,8 +115,7 @@ public final class Projection {
         return new PayloadColumns(presenceCount.countBits(getRowCount()), columnRuns);
     }
 
-    /** Fails if the projector has since been used for another projection. */
-    public void checkLatest() {
+    private void checkLatest() {
         checkState(isLatest.getAsBoolean(), "a later call of Projector.project has reused this projection's columns");
     }
 }

@@ -17,10 +17,12 @@ import java.util.BitSet;
 final class ReuseLink {
     final ReuseDecoder decoder;
 
+    private final TrimmedRowCache cache;
     private final Projector projector = new Projector();
     private final ReuseEncoder encoder = new ReuseEncoder();
 
-    ReuseLink(RowCache cache) {
+    ReuseLink(TrimmedRowCache cache) {
+        this.cache = cache;
         decoder = new ReuseDecoder(cache);
     }
 
@@ -34,6 +36,13 @@ final class ReuseLink {
         return encoder.preparePayload(projector.project(snapshot, signature));
     }
 
+    /** Returns the rows that the leaf's answer to a query names. */
+    BitSet sendQuery(FeatureSnapshot snapshot, Signature signature) {
+        MemorySegment query = MemorySegment.ofArray(new byte[RowQuery.getSize(snapshot)]);
+        RowQuery.write(snapshot, query);
+        return preparePayload(snapshot, signature).toRows(cache.findMissingRows(signature.getId(), query));
+    }
+
     static byte[] writePayload(ReusePayload payload, BitSet inlineRows) {
         byte[] bytes = new byte[payload.getSharedSize() + payload.getInlineSize(inlineRows)];
         Arrays.fill(bytes, (byte) 0xA5);
@@ -44,7 +53,9 @@ final class ReuseLink {
 
     /** Returns the rows that the leaf lacks. If there are none, asserts that it assembled the plain payload. */
     BitSet sendPayload(FeatureSnapshot snapshot, Signature signature, BitSet inlineRows) {
-        byte[] bytes = writePayload(preparePayload(snapshot, signature), inlineRows);
+        ReusePayload payload = preparePayload(snapshot, signature);
+        byte[] bytes = writePayload(payload, inlineRows);
+        payload.release();
         Projection plain = projector.project(snapshot, signature);
         return switch (decoder.decodePayload(signature, MemorySegment.ofArray(bytes), plain.getRowCount())) {
             case MissingRows(BitSet rows) -> {

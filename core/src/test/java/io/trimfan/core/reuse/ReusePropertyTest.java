@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
@@ -31,7 +32,7 @@ class ReusePropertyTest implements FeatureProviders {
         FeatureSnapshot snapshot = new RandomRequest(catalog, rowCount, mix, seed).getSnapshot();
         SplittableRandom random = new SplittableRandom(seed);
         int eligibleCount = 0;
-        try (RowCache cache = new RowCache(32 << 20)) {
+        try (TrimmedRowCache cache = new TrimmedRowCache(32 << 20)) {
             ReuseLink link = new ReuseLink(cache);
             for (double fraction : new double[] {0.05, 0.3, 0.9, 1}) {
                 Signature signature = selectSignature(catalog, fraction, random.nextLong());
@@ -49,11 +50,48 @@ class ReusePropertyTest implements FeatureProviders {
         Assume.that(eligibleCount > 0);
     }
 
+    @Property(seed = "4", tries = 100)
+    void queryNamesTheRowsThatMustBeInline(@ForAll("catalogs") Catalog catalog, @ForAll long seed) {
+        FeatureSnapshot snapshot = new RandomRequest(catalog, 70, new Mix(0.5, 0.05, 0, 0), seed).getSnapshot();
+        Signature signature = selectSignature(catalog, 0.5, seed);
+        try (TrimmedRowCache cache = new TrimmedRowCache(32 << 20)) {
+            ReuseLink link = new ReuseLink(cache);
+            ReusePayload payload = link.preparePayload(snapshot, signature);
+            Assume.that(payload != null);
+            assertThat(link.sendQuery(snapshot, signature)).isEqualTo(ReuseLink.selectAll(payload.getRowCount()));
+            BitSet missingRows = link.sendPayload(snapshot, signature, BitSet.valueOf(new long[] {seed}));
+            assertThat(link.sendQuery(snapshot, signature)).isEqualTo(missingRows);
+        }
+    }
+
+    @Property(seed = "5", tries = 50)
+    void payloadOutlivesLaterProjections(@ForAll("catalogs") Catalog catalog, @ForAll long seed) {
+        FeatureSnapshot first = new RandomRequest(catalog, 9, new Mix(0.5, 0, 0, 0), seed).getSnapshot();
+        FeatureSnapshot second = new RandomRequest(catalog, 9, new Mix(0.5, 0, 0, 0), seed + 1).getSnapshot();
+        Signature signature = catalog.getUnionSignature();
+        BitSet allRows = ReuseLink.selectAll(9);
+        try (TrimmedRowCache cache = new TrimmedRowCache(1 << 20)) {
+            ReuseLink link = new ReuseLink(cache);
+            ReusePayload payload = link.preparePayload(first, signature);
+            Assume.that(payload != null);
+            link.sendPayload(second, signature, allRows);
+            assertThat(ReuseLink.writePayload(payload, allRows))
+                    .isEqualTo(ReuseLink.writePayload(link.preparePayload(first, signature), allRows));
+        }
+    }
+
+    @Property(seed = "6", tries = 8)
+    void warmUpReachesEviction(@ForAll("catalogs") Catalog catalog) {
+        Assume.that(!catalog.getGroups(Scope.CANDIDATE).isEmpty());
+        assertThat(new ReuseWarmUp(catalog.getUnionSignature()).decodeRequests().revolutionCount())
+                .isGreaterThan(2);
+    }
+
     @Property(seed = "2", tries = 60)
     void estimateIsExactWhenEveryRowIsSampled(@ForAll("catalogs") Catalog catalog, @ForAll long seed) {
         RandomRequest request = new RandomRequest(catalog, 16, new Mix(0.5, 0, 0, 0), seed);
         Signature signature = selectSignature(catalog, 0.5, seed);
-        try (RowCache cache = new RowCache(RowCache.MIN_CAPACITY)) {
+        try (TrimmedRowCache cache = new TrimmedRowCache(TrimmedRowCache.MIN_CAPACITY)) {
             ReusePayload payload = new ReuseLink(cache).preparePayload(request.getSnapshot(), signature);
             Assume.that(payload != null);
             assertThat(payload.estimateRequiredBytes())
@@ -66,7 +104,7 @@ class ReusePropertyTest implements FeatureProviders {
         FeatureSnapshot snapshot = new RandomRequest(catalog, 5, new Mix(0.5, 0, 0, 0), seed).getSnapshot();
         Signature signature = selectSignature(catalog, 0.3, seed);
         SplittableRandom random = new SplittableRandom(seed);
-        try (RowCache cache = new RowCache(1 << 20)) {
+        try (TrimmedRowCache cache = new TrimmedRowCache(1 << 20)) {
             ReuseLink link = new ReuseLink(cache);
             ReusePayload payload = link.preparePayload(snapshot, signature);
             Assume.that(payload != null);

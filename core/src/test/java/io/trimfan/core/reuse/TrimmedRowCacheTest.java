@@ -32,7 +32,7 @@ import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class RowCacheTest {
+class TrimmedRowCacheTest {
     private static final Feature CLICKS = Feature.of("clicks", Scope.CANDIDATE, ValueType.INT32);
     private static final Feature LIKES = Feature.of("likes", Scope.CANDIDATE, ValueType.INT32);
     private static final Feature TAGS =
@@ -49,7 +49,7 @@ class RowCacheTest {
 
     @Test
     void hitRequiresEqualEntityRevisionAndSignature() {
-        try (RowCache cache = new RowCache(1 << 20)) {
+        try (TrimmedRowCache cache = new TrimmedRowCache(1 << 20)) {
             new ReuseLink(cache).sendPayload(createSnapshot(7, 1, 2), ONLY_CLICKS, selectAll(2));
             ReuseLink link = new ReuseLink(cache);
             assertThat(link.sendPayload(createSnapshot(7, 2, 3, 1), ONLY_CLICKS, NONE).stream())
@@ -65,14 +65,10 @@ class RowCacheTest {
 
     @Test
     void keysWithEqualHashesAreDistinct() {
-        Map<Integer, Long> idByHash = new HashMap<>();
-        long second = 0;
-        Long first = null;
-        while (first == null) {
-            second++;
-            first = idByHash.put(RowRing.computeHash(1, second, 7), second);
-        }
-        try (RowCache cache = new RowCache(1 << 20)) {
+        long first = 1_094_673;
+        long second = 1_539_453;
+        assertThat(RowQuery.hashKey(first, 7)).isEqualTo(RowQuery.hashKey(second, 7));
+        try (TrimmedRowCache cache = new TrimmedRowCache(1 << 20)) {
             ReuseLink link = new ReuseLink(cache);
             assertThat(link.sendPayload(createSnapshot(7, first, second), ALL, selectAll(1)).stream())
                     .containsExactly(1);
@@ -84,7 +80,7 @@ class RowCacheTest {
 
     @Test
     void popularRowsSurviveAScanAndMemoryStaysBounded() {
-        try (RowCache cache = new RowCache(256 << 10)) {
+        try (TrimmedRowCache cache = new TrimmedRowCache(256 << 10)) {
             assertThat(cache.getStatistics().committedBytes()).isZero();
             ReuseLink link = new ReuseLink(cache);
             FeatureSnapshot popular = createSnapshot(1, LongStream.range(0, 50).toArray());
@@ -105,14 +101,15 @@ class RowCacheTest {
     void rowStaysCachedForOneRevolutionAfterItsLastUse() {
         SplittableRandom random = new SplittableRandom(1);
         Map<Long, Double> lastUses = new HashMap<>();
-        try (RowCache cache = new RowCache(64 << 10)) {
+        try (TrimmedRowCache cache = new TrimmedRowCache(64 << 10)) {
             ReuseLink link = new ReuseLink(cache);
             for (int request = 0; request < 5_000; request++) {
                 long id = random.nextLong(600);
                 double position = cache.getStatistics().revolutionCount();
                 if (!link.sendPayload(createSnapshot(1, id), ALL, NONE).isEmpty()) {
                     assertThat(position)
-                            .isGreaterThanOrEqualTo(lastUses.getOrDefault(id, -1.0) + RowCache.RETENTION_REVOLUTIONS);
+                            .isGreaterThanOrEqualTo(
+                                    lastUses.getOrDefault(id, -1.0) + TrimmedRowCache.RETENTION_REVOLUTIONS);
                     link.sendPayload(createSnapshot(1, id), ALL, selectAll(1));
                 }
                 lastUses.put(id, position);
@@ -123,7 +120,7 @@ class RowCacheTest {
 
     @Test
     void threadsShareACacheThroughEvictionsRevisionsAndSignatureChanges() throws Exception {
-        try (RowCache cache = new RowCache(128 << 10);
+        try (TrimmedRowCache cache = new TrimmedRowCache(128 << 10);
                 ExecutorService executor = Executors.newFixedThreadPool(4)) {
             List<Callable<Integer>> tasks = LongStream.range(0, 4)
                     .<Callable<Integer>>mapToObj(seed -> () -> sendTraffic(cache, seed))
@@ -137,7 +134,7 @@ class RowCacheTest {
 
     @Test
     void secondAttemptsSucceedDespiteEviction() {
-        try (RowCache cache = new RowCache(128 << 10)) {
+        try (TrimmedRowCache cache = new TrimmedRowCache(128 << 10)) {
             assertThat(sendTraffic(cache, 1)).isZero();
             assertThat(cache.getStatistics().revolutionCount()).isGreaterThan(5);
         }
@@ -149,7 +146,7 @@ class RowCacheTest {
         values.put("tags", FeatureValue.ofLongs(TAGS, new long[5_000]));
         FeatureSnapshot snapshot = createSnapshot(1, LongStream.range(0, 500).toArray());
         snapshot.candidates().rows()[499] = Row.of(1, List.of(PackedGroup.of(LAYOUT, values)));
-        try (RowCache cache = new RowCache(RowCache.MIN_CAPACITY)) {
+        try (TrimmedRowCache cache = new TrimmedRowCache(TrimmedRowCache.MIN_CAPACITY)) {
             ReuseLink link = new ReuseLink(cache);
             assertThat(link.sendPayload(snapshot, ALL, selectAll(500)).stream()).isEmpty();
             assertThat(link.sendPayload(snapshot, ALL, NONE).stream())
@@ -167,7 +164,7 @@ class RowCacheTest {
                 FetchedRows.of(new long[] {1, 2}, new Row[] {null, Row.of(5, List.of())}),
                 InlineFeatures.NONE,
                 ColdStartRows.of(CATALOG.withColdStartRows(List.of(row))));
-        try (RowCache cache = new RowCache(1 << 20)) {
+        try (TrimmedRowCache cache = new TrimmedRowCache(1 << 20)) {
             assertThat(new ReuseLink(cache).sendPayload(snapshot, ALL, NONE).stream())
                     .isEmpty();
             assertThat(cache.getStatistics().rowCount()).isZero();
@@ -181,16 +178,18 @@ class RowCacheTest {
                 .addValues(CLICKS, List.of(FeatureValue.ofLongs(CLICKS, 3)))
                 .build();
         FeatureSnapshot snapshot = new FeatureSnapshot(stored.user(), stored.candidates(), inline, ColdStartRows.NONE);
-        try (RowCache cache = new RowCache(1 << 20)) {
+        try (TrimmedRowCache cache = new TrimmedRowCache(1 << 20)) {
             ReuseLink link = new ReuseLink(cache);
             ReusePayload payload = link.preparePayload(snapshot, ONLY_LIKES);
             assertThat(link.preparePayload(snapshot, ALL)).isNull();
+            assertThat(payload.getInlineSize(NONE)).isEqualTo(1);
+            payload.release();
             assertThatThrownBy(() -> payload.getInlineSize(NONE)).isInstanceOf(IllegalStateException.class);
         }
     }
 
     /** Returns how many second attempts failed. */
-    private static int sendTraffic(RowCache cache, long seed) {
+    private static int sendTraffic(TrimmedRowCache cache, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         ReuseLink link = new ReuseLink(cache);
         int failureCount = 0;

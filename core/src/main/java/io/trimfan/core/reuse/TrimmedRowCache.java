@@ -5,17 +5,19 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import io.trimfan.core.LruCache;
 import io.trimfan.core.catalog.SignatureId;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A leaf's bounded off-heap cache of trimmed candidate rows, shared by all roots and threads. A hit requires an equal
- * signature, entity ID and revision, never only an equal hash, so no entry needs invalidation. The first reuse payload
+ * signature, entity ID and revision, never only an equal hash, so no entry needs invalidation. The first use
  * commits a sixteenth of the capacity for the index; the rest is committed as it fills.
  */
-public final class RowCache implements AutoCloseable {
+public final class TrimmedRowCache implements AutoCloseable {
     public static final long MIN_CAPACITY = 16 << 10;
-    public static final long MAX_CAPACITY = 16L << 30;
+    public static final long MAX_CAPACITY = 4L << 30;
 
     /**
      * A row that is cached or used stays until the CLOCK hand has advanced this far, which lets a root predict the
@@ -39,7 +41,7 @@ public final class RowCache implements AutoCloseable {
     private @Nullable RowRing ring;
 
     /** Creates a cache that uses at most {@code capacity} bytes, including its index. */
-    public RowCache(long capacity) {
+    public TrimmedRowCache(long capacity) {
         if (capacity < MIN_CAPACITY || capacity > MAX_CAPACITY) {
             throw invalidArgument(
                     "row cache capacity is %d bytes, expected %d to %d", capacity, MIN_CAPACITY, MAX_CAPACITY);
@@ -51,22 +53,45 @@ public final class RowCache implements AutoCloseable {
         return statistics;
     }
 
+    /**
+     * Answers a {@link RowQuery} with the indexes of the candidates that are not cached for the signature.
+     *
+     * @throws io.trimfan.core.TrimfanException if the query is malformed
+     */
+    public BitSet findMissingRows(SignatureId signatureId, MemorySegment query) {
+        long[] hashes = RowQuery.readHashes(query);
+        long stamp = lock.writeLock();
+        try {
+            RowRing rows = getRing();
+            int tag = tags.getValue(signatureId);
+            stamp = lock.tryConvertToReadLock(stamp);
+            return rows.findMissingRows(tag, hashes);
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+
     /** Caches the rows that {@code batch} has, then copies into it the cached rows that it lacks. */
     void exchangeRows(SignatureId signatureId, RowBatch batch, int expectedRowSize) {
         long stamp = lock.writeLock();
         try {
-            if (ring == null) {
-                ring = new RowRing(arena, capacity);
-            }
+            RowRing rows = getRing();
             int tag = tags.getValue(signatureId);
-            ring.prefetchSlots(tag, batch);
-            ring.insertRows(tag, batch);
-            statistics = new Statistics(ring.getRowCount(), ring.getCommittedBytes(), ring.getRevolutionCount());
+            rows.prefetchSlots(tag, batch);
+            rows.insertRows(tag, batch);
+            statistics = new Statistics(rows.getRowCount(), rows.getCommittedBytes(), rows.getRevolutionCount());
             stamp = lock.tryConvertToReadLock(stamp); // Always succeeds for the holder of the write lock.
-            ring.copyRows(tag, batch, expectedRowSize);
+            rows.copyRows(tag, batch, expectedRowSize);
         } finally {
             lock.unlock(stamp);
         }
+    }
+
+    private RowRing getRing() {
+        if (ring == null) {
+            ring = new RowRing(arena, capacity);
+        }
+        return ring;
     }
 
     /** Frees the memory. A decoder that still uses this cache fails with {@link IllegalStateException}. */
