@@ -2,12 +2,12 @@ package io.trimfan.root.api;
 
 import com.google.common.net.HostAndPort;
 import com.linecorp.armeria.common.TlsKeyPair;
-import com.linecorp.armeria.common.metric.NoopMeterRegistry;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.GracefulShutdown;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -74,7 +74,7 @@ final class ClientPort implements AutoCloseable {
         return Server.builder()
                 .workerGroup(eventLoops, /* shutdownOnStop= */ true)
                 .blockingTaskExecutor(BLOCKING_THREADS)
-                .meterRegistry(NoopMeterRegistry.get())
+                .meterRegistry(new CompositeMeterRegistry()) // Without children, it discards Armeria's own meters.
                 .disableServerHeader()
                 .disableDateHeader()
                 .maxNumConnections(ApiLimits.MAX_CONNECTIONS)

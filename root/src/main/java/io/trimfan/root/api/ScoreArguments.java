@@ -25,8 +25,6 @@ record ScoreArguments(
         if (deadlineMillis < 1 || deadlineMillis > ApiLimits.MAX_DEADLINE_MILLIS) {
             throw invalidArgument("deadline_ms=%d, expected 1 to %d", deadlineMillis, ApiLimits.MAX_DEADLINE_MILLIS);
         }
-        ApiLimits.checkCount("partitions", partitions.size(), ApiLimits.MAX_NAME_COUNT);
-        ApiLimits.checkCount("models", models.size(), ApiLimits.MAX_NAME_COUNT);
         if (!partitions.isEmpty() && !models.isEmpty()) {
             throw invalidArgument("the request has both 'partitions' and 'models', expected at most one of them");
         }
@@ -37,7 +35,6 @@ record ScoreArguments(
         if (candidateCount == 0) {
             throw invalidArgument("'candidate_ids' requires at least one ID");
         }
-        ApiLimits.checkCount("candidate_ids", candidateCount, ApiLimits.MAX_ENTITY_COUNT);
     }
 
     /** Returns the query, whose timeout is the shorter of the message's and {@code protocolTimeout}. */

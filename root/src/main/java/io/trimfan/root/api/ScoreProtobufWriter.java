@@ -1,6 +1,7 @@
 package io.trimfan.root.api;
 
 import static io.trimfan.api.v1.PartitionResult.SCORES_FIELD_NUMBER;
+import static io.trimfan.api.v1.ScoreResponse.CANDIDATE_REVISIONS_FIELD_NUMBER;
 import static io.trimfan.api.v1.ScoreResponse.RESULTS_FIELD_NUMBER;
 
 import com.google.common.base.Strings;
@@ -11,13 +12,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.UnscoredCandidate;
-import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreResult;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -26,7 +25,7 @@ import java.util.List;
  * Serializes a {@link ScoreResponse} as one gRPC message in a pooled buffer.
  *
  * <p>Scores are 95% of the bytes, and generated code would copy them one by one, twice. So generated code serializes
- * everything else, and each partition's scores are appended with one bulk copy. Protobuf allows fields in any order.
+ * only the small fields, and each partition's scores are appended with one bulk copy. Fields may come in any order.
  */
 final class ScoreProtobufWriter {
     private ScoreProtobufWriter() {}
@@ -36,30 +35,36 @@ final class ScoreProtobufWriter {
         byte[] envelope = toEnvelope(result, debugInputs).toByteArray();
         List<PartitionResult> partitions = result.results();
         byte[][] headers = new byte[partitions.size()][];
-        int messageSize = envelope.length;
+        FetchedRows candidates = result.snapshot().candidates();
+        int revisionsSize = candidates.getCount() * Long.BYTES;
+        int messageSize = envelope.length + getFieldSize(CANDIDATE_REVISIONS_FIELD_NUMBER, revisionsSize);
         for (int index = 0; index < headers.length; index++) {
-            headers[index] = encodeHeader(partitions.get(index));
-            messageSize = Math.addExact(messageSize, headers[index].length + getScoresSize(partitions.get(index)));
+            headers[index] = toMessageWithoutScores(partitions.get(index)).toByteArray();
+            messageSize = Math.addExact(
+                    messageSize,
+                    getFieldSize(RESULTS_FIELD_NUMBER, getResultSize(headers[index], partitions.get(index))));
         }
 
         int frameSize = GrpcCodec.PREFIX_BYTES + messageSize;
         ByteBuf frame = allocator.directBuffer(frameSize);
         ByteBuffer output = GrpcCodec.writePrefix(frame.nioBuffer(0, frameSize), messageSize);
         output.order(ByteOrder.LITTLE_ENDIAN).put(envelope);
+        writeFieldStart(output, CANDIDATE_REVISIONS_FIELD_NUMBER, revisionsSize);
+        for (int index = 0; index < candidates.getCount(); index++) {
+            output.putLong(candidates.getRevision(index));
+        }
         for (int index = 0; index < headers.length; index++) {
-            output.put(headers[index]).asFloatBuffer().put(partitions.get(index).scores());
-            output.position(output.position() + getScoresSize(partitions.get(index)));
+            writeResult(output, headers[index], partitions.get(index));
         }
         return frame.writerIndex(frameSize);
     }
 
-    /** Returns the response without its results. */
+    /** Returns the response without its results and candidate revisions. */
     private static ScoreResponse toEnvelope(ScoreResult result, List<String> debugInputs) {
-        FeatureSnapshot snapshot = result.snapshot();
         ScoreResponse.Builder response = ScoreResponse.newBuilder()
                 .setRequestId(result.requestId())
                 .setComplete(result.isComplete())
-                .setUserRevision(snapshot.user().getRevision(0))
+                .setUserRevision(result.snapshot().user().getRevision(0))
                 .setUserColdStart(result.isColdStartUser())
                 .addAllDebugInputs(debugInputs);
         for (MissingPartition missing : result.missingPartitions()) {
@@ -67,30 +72,28 @@ final class ScoreProtobufWriter {
                     .setPartition(missing.partition())
                     .setReason(missing.reason().name());
         }
-        for (int index = 0; index < snapshot.getCandidateCount(); index++) {
-            response.addCandidateRevisions(snapshot.candidates().getRevision(index));
-        }
         result.findColdStartCandidates().stream().forEach(response::addColdStartIndexes);
         return response.build();
     }
 
-    /** Returns one element of the field {@code results}, from its tag up to its first score. */
-    private static byte[] encodeHeader(PartitionResult partition) {
-        Message fields = toMessageWithoutScores(partition);
-        int scoresSize = getScoresSize(partition);
-        int resultSize = fields.getSerializedSize() + getFieldSize(SCORES_FIELD_NUMBER, scoresSize);
-        byte[] header = new byte[getFieldSize(RESULTS_FIELD_NUMBER, resultSize) - scoresSize];
-        CodedOutputStream output = CodedOutputStream.newInstance(header);
-        try {
-            output.writeTag(RESULTS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            output.writeUInt32NoTag(resultSize);
-            fields.writeTo(output);
-            output.writeTag(SCORES_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            output.writeUInt32NoTag(scoresSize);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private static void writeResult(ByteBuffer output, byte[] header, PartitionResult partition) {
+        writeFieldStart(output, RESULTS_FIELD_NUMBER, getResultSize(header, partition));
+        output.put(header);
+        writeFieldStart(output, SCORES_FIELD_NUMBER, getScoresSize(partition));
+        output.asFloatBuffer().put(partition.scores());
+        output.position(output.position() + getScoresSize(partition));
+    }
+
+    private static void writeFieldStart(ByteBuffer output, int fieldNumber, int contentSize) {
+        writeVarint(output, (fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        writeVarint(output, contentSize);
+    }
+
+    private static void writeVarint(ByteBuffer output, int value) {
+        for (; value >= 0x80; value >>>= 7) {
+            output.put((byte) (value | 0x80));
         }
-        return header;
+        output.put((byte) value);
     }
 
     private static Message toMessageWithoutScores(PartitionResult partition) {
@@ -107,6 +110,10 @@ final class ScoreProtobufWriter {
                     .setFeature(Strings.nullToEmpty(unscored.feature())));
         }
         return message.build();
+    }
+
+    private static int getResultSize(byte[] header, PartitionResult partition) {
+        return header.length + getFieldSize(SCORES_FIELD_NUMBER, getScoresSize(partition));
     }
 
     private static int getScoresSize(PartitionResult partition) {

@@ -1,15 +1,20 @@
 package io.trimfan.root.api;
 
+import static io.trimfan.root.api.ApiFixture.REQUEST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import com.google.protobuf.UnknownFieldSet;
 import io.trimfan.api.v1.FeatureColumn;
+import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.value.FeatureValue;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +67,41 @@ class ApiCodecTest {
         assertThatThrownBy(() -> ColumnDecoder.decodeColumn(service.findFeature(name), message, 1))
                 .isInstanceOf(TrimfanException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void protobufFieldsMayBeReorderedUnpackedOrUnknown() throws IOException {
+        ScoreRequest features = ScoreRequest.newBuilder()
+                .putFeatures(
+                        "affinity",
+                        FeatureColumn.newBuilder()
+                                .addAllFloats(List.of(1f, Float.NaN, 3f))
+                                .build())
+                .build();
+        UnknownFieldSet unpackedAndUnknown = UnknownFieldSet.newBuilder()
+                .addField(
+                        ScoreRequest.CANDIDATE_IDS_FIELD_NUMBER,
+                        UnknownFieldSet.Field.newBuilder().addFixed64(7).build())
+                .mergeVarintField(99, 1)
+                .build();
+        byte[] message = ByteString.copyFrom(List.of(
+                        features.toByteString(),
+                        REQUEST.toByteString(),
+                        unpackedAndUnknown.toByteString(),
+                        REQUEST.toByteString()))
+                .toByteArray();
+
+        ScoreArguments arguments = new ScoreProtobufReader(resolver).readRequest(message, 0, message.length);
+        assertThat(arguments.candidateIds()).containsExactly(2, 7, 2);
+        assertThat(arguments
+                        .features()
+                        .findColumn(service.findFeature("affinity"))
+                        .getValue(1)
+                        .isNull())
+                .isTrue();
+        assertThat(ScoreRequest.getDescriptor().getFields())
+                .as("fields that ScoreProtobufReader knows")
+                .hasSize(7);
     }
 
     @Test

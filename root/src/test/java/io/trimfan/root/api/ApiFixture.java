@@ -6,11 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.HostAndPort;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.netty.NettyChannelBuilder;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.ScoringGrpc;
@@ -43,7 +42,9 @@ final class ApiFixture implements AutoCloseable {
         store = FeatureStore.open("sqlite:" + directory.resolve("features.db"));
         server = ApiServer.start(
                 HostAndPort.fromParts("127.0.0.1", 0), credentials, service, store, Metrics.createRegistry());
-        channel = Grpc.newChannelBuilderForAddress("127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
+        channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort())
+                .usePlaintext()
+                .flowControlWindow(1 << 16)
                 .build();
     }
 

@@ -12,6 +12,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Strings;
 import com.google.protobuf.TextFormat;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.api.v1.ScoreRequest;
@@ -20,6 +23,7 @@ import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoreResult;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -176,19 +180,36 @@ class ScoreApiTest extends AbstractApiTest {
     }
 
     @Test
-    void cancellationsDoNotCloseConnection() throws Exception {
+    void cancellingUnreadResponsesDoesNotCloseConnection() throws Exception {
         CompletableFuture<Void> gate = new CompletableFuture<>();
         Future<ScoreResponse> admitted = startBlockedCall(gate);
-        List<Future<ScoreResponse>> cancelled =
-                Stream.generate(() -> startCall(LARGE_REQUEST)).limit(1_000).toList();
-        await().atMost(TIMEOUT).until(() -> api.service.queries.size() > cancelled.size());
-        api.service.responder = query -> CompletableFuture.completedFuture(FakeScoringService.createResult(query));
+        // Larger than the client's flow-control window, so part of each response is still queued when it is cancelled.
+        ScoreResult result = FakeScoringService.createResult(
+                new ScoreQuery(1, new long[10_000], InlineFeatures.NONE, TIMEOUT, List.of(), List.of()));
+        api.service.responder = _ -> CompletableFuture.completedFuture(result);
 
-        for (Future<ScoreResponse> call : cancelled) {
-            call.cancel(true);
-            startCall(LARGE_REQUEST).cancel(true);
+        for (int index = 0; index < 500; index++) {
+            ClientCall<ScoreRequest, ScoreResponse> call =
+                    api.channel.newCall(ScoringGrpc.getScoreMethod(), CallOptions.DEFAULT);
+            CompletableFuture<Metadata> headers = new CompletableFuture<>();
+            call.start(
+                    new ClientCall.Listener<>() {
+                        @Override
+                        public void onHeaders(Metadata metadata) {
+                            headers.complete(metadata);
+                        }
+
+                        @Override
+                        public void onClose(Status status, Metadata trailers) {
+                            headers.completeExceptionally(status.asException());
+                        }
+                    },
+                    new Metadata());
+            call.sendMessage(REQUEST);
+            call.halfClose();
+            headers.join();
+            call.cancel("cancelled by the test", null);
         }
-        assertThat(api.callScore(REQUEST).getResultsCount()).isOne();
         gate.complete(null);
         assertThat(admitted.get().getResultsCount()).isOne();
     }
