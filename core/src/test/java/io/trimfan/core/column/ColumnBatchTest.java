@@ -88,7 +88,8 @@ class ColumnBatchTest implements FeatureProviders {
                 assertThat(batch.getRowCount()).isZero();
                 continue;
             }
-            List<Map<String, FeatureValue>> rows = IntStream.range(0, batch.getRowCount())
+            // A huge count is valid only without per-candidate columns, and then all rows are equal.
+            List<Map<String, FeatureValue>> rows = IntStream.range(0, Math.min(batch.getRowCount(), 20))
                     .mapToObj(batch::toValues)
                     .toList();
             assertThat(PayloadBuilder.buildPayload(signature, rows)).isEqualTo(corrupt);
