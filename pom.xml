@@ -131,9 +131,9 @@
         <version>3.54.1.0</version>
       </dependency>
       <dependency>
-        <groupId>dev.hardwood</groupId>
-        <artifactId>hardwood-core</artifactId>
-        <version>1.0.1.Final</version>
+        <groupId>org.apache.parquet</groupId>
+        <artifactId>parquet-column</artifactId>
+        <version>1.18.2</version>
       </dependency>
       <dependency>
         <groupId>com.github.luben</groupId>

@@ -120,6 +120,11 @@ public final class CatalogInferrer {
         }
 
         @Override
+        public boolean isNullable(int slot) {
+            return true;
+        }
+
+        @Override
         public void setNull(int slot) {
             // A null counts like an omitted key: the column has fewer values than the file has rows.
         }

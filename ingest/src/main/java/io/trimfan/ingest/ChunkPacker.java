@@ -54,6 +54,15 @@ final class ChunkPacker implements RowSink {
     }
 
     @Override
+    public boolean isNullable(int slot) {
+        return slot != ID_SLOT && getFeature(slot).nullable();
+    }
+
+    private Feature getFeature(int slot) {
+        return writerBySlot[slot].getLayout().getFeatures().get(featureIndexBySlot[slot]);
+    }
+
+    @Override
     public void setNull(int slot) {
         claimFeature(slot, "null").setNull(featureIndexBySlot[slot]);
     }
@@ -95,7 +104,7 @@ final class ChunkPacker implements RowSink {
     @Override
     public void setTexts(int slot, String[] texts) {
         GroupWriter writer = claimFeature(slot, "an array");
-        Feature feature = writer.getLayout().getFeatures().get(featureIndexBySlot[slot]);
+        Feature feature = getFeature(slot);
         if (feature.isScalar()) {
             throw invalidArgument("feature '%s' has an array value, expected a scalar", feature.name());
         }

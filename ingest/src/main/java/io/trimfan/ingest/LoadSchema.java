@@ -7,8 +7,6 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.ingest.file.ColumnResolver;
 import java.util.ArrayList;
@@ -38,7 +36,7 @@ final class LoadSchema implements ColumnResolver {
     LoadSchema(Catalog catalog, LoadOptions options) {
         this.catalog = catalog;
         this.options = options;
-        layouts = selectGroups(catalog, options.scope(), options.groupNames()).stream()
+        layouts = catalog.selectGroups(options.scope(), options.groupNames()).stream()
                 .map(GroupLayout::of)
                 .toList();
         String idColumn = options.readOptions().idColumn();
@@ -52,25 +50,6 @@ final class LoadSchema implements ColumnResolver {
         namesByNormalizedName.put(normalizeName(idColumn), idColumn);
         catalog.getFeatures()
                 .forEach(feature -> namesByNormalizedName.put(normalizeName(feature.name()), feature.name()));
-    }
-
-    private static List<FeatureGroup> selectGroups(Catalog catalog, Scope scope, List<String> groupNames) {
-        List<FeatureGroup> groups = catalog.getGroups(scope);
-        List<String> knownNames = groups.stream().map(FeatureGroup::name).toList();
-        if (groups.isEmpty()) {
-            throw invalidArgument("the catalog has no %s features; add them with 'catalog apply'", scope);
-        }
-        if (groupNames.isEmpty() && groups.size() > 1) {
-            throw invalidArgument("--group is required, because scope %s has several groups: %s", scope, knownNames);
-        }
-        for (String name : groupNames) {
-            if (!knownNames.contains(name)) {
-                throw invalidArgument("the catalog has no %s group '%s', expected one of %s", scope, name, knownNames);
-            }
-        }
-        return groups.stream()
-                .filter(group -> groupNames.isEmpty() || groupNames.contains(group.name()))
-                .toList();
     }
 
     List<GroupLayout> getLayouts() {

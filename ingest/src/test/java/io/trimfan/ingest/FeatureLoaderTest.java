@@ -75,7 +75,7 @@ class FeatureLoaderTest {
     @Test
     void loadReplacesOnlySelectedGroups() throws IOException {
         load.features = List.of(AGE, CTR.withGroup("engagement"));
-        assertThatThrownBy(() -> load.loadText("")).hasMessageContainingAll("--group", "default, engagement");
+        assertThatThrownBy(() -> load.loadText("")).hasMessageContainingAll("must be named", "default, engagement");
         load.groupNames = List.of("default", "engagement");
         assertThat(load.loadText("{\"id\":1,\"age\":1,\"ctr_7d\":0.25}").error())
                 .isNull();

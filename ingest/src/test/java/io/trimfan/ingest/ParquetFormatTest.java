@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,11 @@ class ParquetFormatTest {
 
         assertThat(summary.error()).isNull();
         assertThat(summary.ignoredColumns()).containsExactly("nested", "note");
-        for (long id = 0; id < 5000; id++) {
+        assertQueryRows(5000);
+    }
+
+    private void assertQueryRows(int rowCount) {
+        for (long id = 0; id < rowCount; id++) {
             long[] tags = LongStream.range(id, id + id % 3).toArray();
             assertThat(load.fetchValues(id))
                     .isEqualTo(Map.of(
@@ -75,7 +80,7 @@ class ParquetFormatTest {
             id::DOUBLE AS id                       | 0    | id is a floating-point number
             nullif(id, 70) AS id                   | 70   | row 71, column 6: id is null
             nullif(AGE, 2) AS AGE                  | 2    | row 3, column 3: feature 'age' is null
-            [1, NULL] AS tags                      | 0    | 'tags' has a null element at index 1
+            [1, NULL] AS tags                      | 0    | 'tags' has a null element
             [[1]] AS tags                          | 0    | 'tags' has type struct, map or nested list
             DATE '1970-01-02' AS AGE               | 0    | 'age' has type DATE
             """)
@@ -100,6 +105,32 @@ class ParquetFormatTest {
         byte[] bytes = Files.readAllBytes(load.writeParquet(QUERY, "snappy"));
         Path file = Files.write(load.directory.resolve("truncated.parquet"), Arrays.copyOf(bytes, bytes.length / 2));
 
-        assertThat(load.loadFile(file).error()).contains("truncated.parquet: cannot be read");
+        assertThat(load.loadFile(file).error()).contains("truncated.parquet: the Parquet footer is missing");
+    }
+
+    @Test
+    void mutatedFilesLoadCompletelyOrNameTheFile() throws Exception {
+        Path file = load.writeParquet(QUERY + " LIMIT 20", "snappy");
+        byte[] original = Files.readAllBytes(file);
+        Random random = new Random(1);
+        for (int trial = 0; trial < 500; trial++) {
+            byte[] bytes = original.clone();
+            bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+
+            LoadSummary summary = load.loadFile(Files.write(file, bytes), null);
+
+            if (summary.validRowCount() != 20) {
+                assertThat(summary.error()).startsWith(file.toString());
+            }
+        }
+    }
+
+    /** DuckDB writes none of these: version 2 pages, checksums, float16, several pages per column chunk. */
+    @Test
+    void loadsPyArrowFixture() throws Exception {
+        LoadSummary summary = load.loadFile(Path.of("src/test/resources/pyarrow.parquet"));
+
+        assertThat(summary.error()).isNull();
+        assertQueryRows(300);
     }
 }

@@ -61,6 +61,7 @@ final class ValkeyConnector implements AutoCloseable {
     private final SslOptions sslOptions;
     private final ClientResources resources;
     private final List<AbstractRedisClient> clients = new ArrayList<>();
+    private final List<StatefulConnection<?, ?>> clusterConnections = new ArrayList<>();
     private final boolean cluster;
 
     /** Throws unless one of the addresses of {@code uri} answers. */
@@ -113,6 +114,7 @@ final class ValkeyConnector implements AutoCloseable {
         client.setOptions(options.build());
 
         StatefulRedisClusterConnection<byte[], byte[]> connection = client.connect(ByteArrayCodec.INSTANCE);
+        clusterConnections.add(connection);
         connectAllNodes(connection);
         return new Connection(connection, connection.async());
     }
@@ -215,6 +217,8 @@ final class ValkeyConnector implements AutoCloseable {
 
     @Override
     public void close() {
+        // A client alone would close each node connection twice, and log a warning.
+        clusterConnections.forEach(StatefulConnection::close);
         clients.forEach(AbstractRedisClient::close);
         resources
                 .shutdown(0, CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

@@ -25,7 +25,7 @@ final class CsvReader implements FeatureFileReader {
     private static final int HEADER_SEARCH_LINES = 30;
     private static final int CHUNK_LENGTH = 1 << 18;
     private static final Set<String> NULL_TEXTS =
-            Set.of("", "null", "NULL", "None", "NA", "N/A", "#N/A", "<NA>", "\\N");
+            Set.of("", "null", "NULL", "None", "NA", "N/A", "n/a", "#N/A", "<NA>", "\\N");
 
     /** A number whose comma cannot be a thousands separator. */
     private static final Pattern DECIMAL_COMMA =

@@ -52,8 +52,11 @@ public final class FeatureFiles {
         TextInput input = TextInput.open(file);
         try {
             String prefix = input.peekText(FORMAT_PREFIX_LENGTH).stripLeading();
-            if (prefix.startsWith("PAR1")) {
+            if (prefix.startsWith(ParquetReader.MAGIC)) {
                 input.close();
+                if (!Files.isRegularFile(file)) {
+                    throw invalidArgument("Parquet cannot be read from a pipe");
+                }
                 return ParquetReader.open(file, resolver);
             }
             if (prefix.isEmpty() || prefix.startsWith("{") || prefix.startsWith("[")) {
@@ -68,9 +71,9 @@ public final class FeatureFiles {
 
     /** Returns the error for a file that cannot be read any further. */
     public static TrimfanException createReadError(Path file, Exception failure) {
-        String cause = failure instanceof TrimfanException
-                ? failure.getMessage()
-                : "cannot be read: " + Throwables.getRootCause(failure);
+        Throwable root = Throwables.getRootCause(failure);
+        String cause =
+                root instanceof TrimfanException ? root.getMessage() : "the file is corrupt or unreadable: " + root;
         return new TrimfanException(TrimfanException.Code.INVALID_ARGUMENT, failure, "%s: %s", file, cause);
     }
 }

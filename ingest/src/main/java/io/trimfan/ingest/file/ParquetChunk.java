@@ -1,82 +1,108 @@
 package io.trimfan.ingest.file;
 
-import static io.trimfan.core.TrimfanException.invalidArgument;
-
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.Validity;
 import io.trimfan.core.TrimfanException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/** One batch of decoded Parquet columns, which it transposes into rows. */
+/** Consecutive values of each column, which it transposes into rows. */
 final class ParquetChunk implements FeatureFileReader.Chunk {
-    /** The current batch of a column reader. The reader allocates new arrays for each batch. */
-    static final class ColumnValues {
-        private final ParquetReader.Column column;
-        private final int slot;
-        private final ParquetElements elements;
-        private final Validity rowValidity;
-        private final Validity elementValidity;
-        private final int @Nullable [] listOffsets;
+    /*
+     * Visiting 1,400 columns for each row misses the cache on most of them. So the values of a few rows are first
+     * gathered column by column into one RowEntries per row, which also drops the nulls of sparse columns.
+     */
+    private static final int TILE_ROW_COUNT = Long.SIZE;
 
-        ColumnValues(ParquetReader.Column column, ColumnReader reader) {
-            this.column = column;
-            slot = column.slot();
-            elements = column.type().decoder().apply(reader);
-            elementValidity = reader.getLeafValidity();
-            boolean isList = reader.getLayerCount() > 0;
-            rowValidity = isList ? reader.getLayerValidity(0) : elementValidity;
-            listOffsets = isList ? reader.getLayerOffsets(0) : null;
+    /** The values of one row in column order. A negative index is the complement of a column that is read directly. */
+    private static final class RowEntries {
+        private final int[] columnIndices;
+        private final long[] numberBits;
+        private int count;
+
+        RowEntries(int columnCount) {
+            columnIndices = new int[columnCount];
+            numberBits = new long[columnCount];
         }
 
-        private void writeValue(int rowIndex, RowSink sink) {
-            if (rowValidity.isNull(rowIndex)) {
-                sink.setNull(slot);
-            } else if (listOffsets == null) {
-                elements.writeScalar(rowIndex, sink, slot);
-            } else {
-                writeList(listOffsets[rowIndex], listOffsets[rowIndex + 1], sink);
-            }
-        }
-
-        private void writeList(int startOffset, int endOffset, RowSink sink) {
-            for (int offset = startOffset; elementValidity.hasNulls() && offset < endOffset; offset++) {
-                if (elementValidity.isNull(offset)) {
-                    throw invalidArgument("'%s' has a null element at index %d", column.name(), offset - startOffset);
-                }
-            }
-            elements.writeArray(startOffset, endOffset - startOffset, sink, slot);
+        void addEntry(int columnIndex, long bits) {
+            columnIndices[count] = columnIndex;
+            numberBits[count++] = bits;
         }
     }
 
     private final Path file;
     private final long firstRowNumber;
     private final int rowCount;
-    private final ColumnValues[] columns;
+    private final ParquetValues[] columns;
+    private final int[] slots;
+    private final boolean[] isReal;
 
-    ParquetChunk(Path file, long firstRowNumber, int rowCount, ColumnValues[] columns) {
+    ParquetChunk(Path file, long firstRowNumber, int rowCount, ParquetValues[] columns) {
         this.file = file;
         this.firstRowNumber = firstRowNumber;
         this.rowCount = rowCount;
         this.columns = columns;
+        slots = new int[columns.length];
+        isReal = new boolean[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            slots[index] = columns[index].getColumn().slot();
+            isReal[index] = columns[index].getElements() instanceof ParquetElements.Reals;
+        }
     }
 
     @Override
     public void decodeRows(RowSink sink) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            decodeRow(rowIndex, sink);
+        RowEntries[] tile = new RowEntries[TILE_ROW_COUNT];
+        Arrays.setAll(tile, _ -> new RowEntries(columns.length));
+        for (int firstRowIndex = 0; firstRowIndex < rowCount; firstRowIndex += TILE_ROW_COUNT) {
+            int tileRowCount = Math.min(TILE_ROW_COUNT, rowCount - firstRowIndex);
+            for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+                gatherColumn(columnIndex, firstRowIndex, tileRowCount, sink.isNullable(slots[columnIndex]), tile);
+            }
+            for (int offset = 0; offset < tileRowCount; offset++) {
+                decodeRow(firstRowIndex + offset, tile[offset], sink);
+                tile[offset].count = 0;
+            }
         }
     }
 
-    private void decodeRow(int rowIndex, RowSink sink) {
+    private void gatherColumn(
+            int columnIndex, int firstRowIndex, int tileRowCount, boolean omitNulls, RowEntries[] tile) {
+        ParquetValues column = columns[columnIndex];
+        long presence = column.getPresenceWord(firstRowIndex / Long.SIZE);
+        int index = column.countValuesBefore(firstRowIndex);
+        for (long rows = omitNulls ? presence : -1L >>> (Long.SIZE - tileRowCount); rows != 0; rows &= rows - 1) {
+            int offset = Long.numberOfTrailingZeros(rows);
+            boolean isScalar = (presence & (1L << offset)) != 0 && !column.isList();
+            if (isScalar && column.getElements() instanceof ParquetElements.Reals reals) {
+                tile[offset].addEntry(columnIndex, Double.doubleToRawLongBits(reals.getDouble(index++)));
+            } else if (isScalar && column.getElements() instanceof ParquetElements.Integers integers) {
+                tile[offset].addEntry(columnIndex, integers.getLong(index++));
+            } else {
+                tile[offset].addEntry(~columnIndex, 0);
+            }
+        }
+    }
+
+    private void decodeRow(int rowIndex, RowEntries entries, RowSink sink) {
         int columnIndex = 0;
         try {
-            for (; columnIndex < columns.length; columnIndex++) {
-                columns[columnIndex].writeValue(rowIndex, sink);
+            for (int index = 0; index < entries.count; index++) {
+                columnIndex = entries.columnIndices[index];
+                if (columnIndex < 0) {
+                    columnIndex = ~columnIndex;
+                    columns[columnIndex].writeValue(rowIndex, sink);
+                } else if (isReal[columnIndex]) {
+                    sink.setDouble(slots[columnIndex], Double.longBitsToDouble(entries.numberBits[index]));
+                } else {
+                    sink.setLong(slots[columnIndex], entries.numberBits[index]);
+                }
             }
+            columnIndex = columns.length;
             sink.finishRow();
         } catch (TrimfanException e) {
-            int columnNumber = columnIndex < columns.length ? columns[columnIndex].column.number() : 0;
+            int columnNumber = columnIndex < columns.length
+                    ? columns[columnIndex].getColumn().field().number()
+                    : 0;
             sink.rejectRow(RowError.ofRow(file, firstRowNumber + rowIndex, columnNumber, e.getMessage()));
         }
     }

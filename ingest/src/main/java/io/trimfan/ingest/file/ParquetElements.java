@@ -1,58 +1,107 @@
 package io.trimfan.ingest.file;
 
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import org.apache.parquet.column.ColumnReader;
 
-/** The elements of one column in one batch, in one of the three forms that a {@link RowSink} accepts. */
-interface ParquetElements {
+/** The non-null elements of one column in one chunk, in one of the three forms that a {@link RowSink} accepts. */
+sealed interface ParquetElements {
+    int MIN_GROWTH = 64;
+
+    /** Appends the reader's current value. */
+    void appendElement(ColumnReader reader);
+
     void writeScalar(int index, RowSink sink, int slot);
 
-    void writeArray(int offset, int length, RowSink sink, int slot);
+    void writeArray(int startIndex, int endIndex, RowSink sink, int slot);
 
-    interface Integers extends ParquetElements {
-        long getLong(int index);
+    final class Integers implements ParquetElements {
+        private final ToLongFunction<ColumnReader> decoder;
+        private long[] values = new long[0];
+        private int count;
 
-        @Override
-        default void writeScalar(int index, RowSink sink, int slot) {
-            sink.setLong(slot, getLong(index));
+        Integers(ToLongFunction<ColumnReader> decoder) {
+            this.decoder = decoder;
         }
 
         @Override
-        default void writeArray(int offset, int length, RowSink sink, int slot) {
-            long[] values = new long[length];
-            Arrays.setAll(values, index -> getLong(offset + index));
-            sink.setLongs(slot, values);
+        public void appendElement(ColumnReader reader) {
+            values = Longs.ensureCapacity(values, count + 1, count + MIN_GROWTH);
+            values[count++] = decoder.applyAsLong(reader);
         }
-    }
 
-    interface Reals extends ParquetElements {
-        double getDouble(int index);
-
-        @Override
-        default void writeScalar(int index, RowSink sink, int slot) {
-            sink.setDouble(slot, getDouble(index));
+        long getLong(int index) {
+            return values[index];
         }
 
         @Override
-        default void writeArray(int offset, int length, RowSink sink, int slot) {
-            double[] values = new double[length];
-            Arrays.setAll(values, index -> getDouble(offset + index));
-            sink.setDoubles(slot, values);
+        public void writeScalar(int index, RowSink sink, int slot) {
+            sink.setLong(slot, values[index]);
+        }
+
+        @Override
+        public void writeArray(int startIndex, int endIndex, RowSink sink, int slot) {
+            sink.setLongs(slot, Arrays.copyOfRange(values, startIndex, endIndex));
         }
     }
 
-    interface Texts extends ParquetElements {
-        String getText(int index);
+    final class Reals implements ParquetElements {
+        private final ToDoubleFunction<ColumnReader> decoder;
+        private double[] values = new double[0];
+        private int count;
 
-        @Override
-        default void writeScalar(int index, RowSink sink, int slot) {
-            sink.setText(slot, getText(index));
+        Reals(ToDoubleFunction<ColumnReader> decoder) {
+            this.decoder = decoder;
         }
 
         @Override
-        default void writeArray(int offset, int length, RowSink sink, int slot) {
-            String[] texts = new String[length];
-            Arrays.setAll(texts, index -> getText(offset + index));
-            sink.setTexts(slot, texts);
+        public void appendElement(ColumnReader reader) {
+            values = Doubles.ensureCapacity(values, count + 1, count + MIN_GROWTH);
+            values[count++] = decoder.applyAsDouble(reader);
+        }
+
+        double getDouble(int index) {
+            return values[index];
+        }
+
+        @Override
+        public void writeScalar(int index, RowSink sink, int slot) {
+            sink.setDouble(slot, values[index]);
+        }
+
+        @Override
+        public void writeArray(int startIndex, int endIndex, RowSink sink, int slot) {
+            sink.setDoubles(slot, Arrays.copyOfRange(values, startIndex, endIndex));
+        }
+    }
+
+    final class Texts implements ParquetElements {
+        private final Function<ColumnReader, String> decoder;
+        private final List<String> values = new ArrayList<>();
+
+        Texts(Function<ColumnReader, String> decoder) {
+            this.decoder = decoder;
+        }
+
+        @Override
+        public void appendElement(ColumnReader reader) {
+            values.add(decoder.apply(reader));
+        }
+
+        @Override
+        public void writeScalar(int index, RowSink sink, int slot) {
+            sink.setText(slot, values.get(index));
+        }
+
+        @Override
+        public void writeArray(int startIndex, int endIndex, RowSink sink, int slot) {
+            sink.setTexts(slot, values.subList(startIndex, endIndex).toArray(String[]::new));
         }
     }
 }

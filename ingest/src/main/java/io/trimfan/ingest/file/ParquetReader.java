@@ -1,93 +1,93 @@
 package io.trimfan.ingest.file;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.hardwood.InputFile;
-import dev.hardwood.reader.ColumnReaders;
-import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.schema.ColumnProjection;
-import dev.hardwood.schema.FileSchema;
-import dev.hardwood.schema.SchemaNode;
-import dev.hardwood.schema.SchemaNode.GroupNode;
-import dev.hardwood.schema.SchemaNode.PrimitiveNode;
+import io.trimfan.core.Bytes;
 import io.trimfan.core.catalog.ValueType;
-import io.trimfan.ingest.file.ParquetChunk.ColumnValues;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.parquet.column.ColumnReader;
+import org.apache.parquet.column.impl.ColumnReaderImpl;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.io.api.PrimitiveConverter;
 import org.jspecify.annotations.Nullable;
 
-/** A Parquet file. Top-level columns of numbers, and of lists of numbers, can be features. */
+/**
+ * A Parquet file. Top-level columns of numbers, and of lists of numbers, can be features. It holds one encoded page
+ * and one dictionary per column, whatever the size of a row group, and decodes the columns in parallel.
+ */
+@SuppressWarnings("NullAway") // Thrift marks even required fields nullable. A file that lacks one is reported corrupt.
 final class ParquetReader implements FeatureFileReader {
-    private static final int BATCH_ROW_COUNT = 2048;
+    static final String MAGIC = "PAR1";
+    private static final int TRAILER_SIZE = 8;
+    private static final int VALUES_PER_CHUNK = 1 << 22;
+    private static final int MAX_ROWS_PER_CHUNK = 8192;
 
-    /**
-     * A column that is read.
-     *
-     * @param number its position among the file's top-level columns, from 1
-     * @param leafIndex its index among the file's primitive columns
-     */
-    record Column(String name, int number, int leafIndex, int slot, ParquetType type) {}
+    record Column(ParquetField field, ParquetType type, int slot) {}
 
     private final Path file;
-    private final ParquetFileReader fileReader;
+    private final FileChannel channel;
     private final List<Column> columns;
-    private final ColumnProjection projection;
-    private final ColumnReaders columnReaders;
+    private final Iterator<RowGroup> rowGroups;
     private final long totalRowCount;
+    private List<ColumnReader> columnReaders = List.of();
+    private int rowsPerChunk;
+    private long rowGroupEnd;
     private long readRowCount;
 
-    private ParquetReader(Path file, ParquetFileReader fileReader, ColumnResolver resolver) {
+    private ParquetReader(Path file, FileChannel channel, ColumnResolver resolver) throws IOException {
         this.file = file;
-        this.fileReader = fileReader;
-        totalRowCount = fileReader.getFileMetaData().numRows();
-        columns = resolveColumns(fileReader.getFileSchema(), resolver);
-        // A projection takes a dot for a path separator, so it cannot select such a column by name.
-        projection = columns.stream().anyMatch(column -> column.name().contains("."))
-                ? ColumnProjection.all()
-                : ColumnProjection.columns(columns.stream().map(Column::name).toArray(String[]::new));
-        columnReaders = fileReader
-                .buildColumnReaders(projection)
-                .batchSize(BATCH_ROW_COUNT)
-                .build();
+        this.channel = channel;
+        FileMetaData footer = readFooter(channel);
+        totalRowCount = footer.getNum_rows();
+        rowGroups = footer.getRow_groups().iterator();
+        columns = resolveColumns(ParquetField.listFields(footer.getSchema()), resolver);
     }
 
     static ParquetReader open(Path file, ColumnResolver resolver) throws IOException {
-        ParquetFileReader fileReader = ParquetFileReader.open(InputFile.of(file));
+        FileChannel channel = FileChannel.open(file);
         try {
-            return new ParquetReader(file, fileReader, resolver);
-        } catch (RuntimeException e) {
-            fileReader.close();
+            return new ParquetReader(file, channel, resolver);
+        } catch (IOException | RuntimeException e) {
+            channel.close();
             throw e;
         }
     }
 
-    private static List<Column> resolveColumns(FileSchema schema, ColumnResolver resolver) {
-        List<SchemaNode> fields = schema.getRootNode().children();
-        int[] slots =
-                resolver.resolveHeader(fields.stream().map(SchemaNode::name).toList());
+    private static FileMetaData readFooter(FileChannel channel) throws IOException {
+        long trailerOffset = Math.max(0, channel.size() - TRAILER_SIZE);
+        byte[] trailer = ParquetPageReader.openStream(channel, trailerOffset).readNBytes(TRAILER_SIZE);
+        if (trailerOffset == 0 || !new String(trailer, ISO_8859_1).endsWith(MAGIC)) {
+            throw invalidArgument("the Parquet footer is missing, so the file is truncated or still being written");
+        }
+        return Util.readFileMetaData(ParquetPageReader.openStream(channel, trailerOffset - Bytes.getInt(trailer, 0)));
+    }
+
+    private static List<Column> resolveColumns(List<ParquetField> fields, ColumnResolver resolver) {
+        int[] slots = resolver.resolveHeader(
+                fields.stream().map(ParquetField::getName).toList());
         List<Column> columns = new ArrayList<>();
         for (int index = 0; index < slots.length; index++) {
             if (slots[index] == ColumnResolver.IGNORED) {
                 continue;
             }
-            SchemaNode field = fields.get(index);
-            SchemaNode element = field instanceof GroupNode group && group.isList() ? group.getListElement() : field;
-            if (!(element instanceof PrimitiveNode leaf) || leaf.maxRepetitionLevel() > 1) {
-                resolver.rejectColumnType(slots[index], "struct, map or nested list");
-                continue;
-            }
-            ParquetType type = ParquetType.findType(schema.getColumn(leaf.columnIndex()));
-            if (type != null) {
-                columns.add(new Column(field.name(), index + 1, leaf.columnIndex(), slots[index], type));
+            ParquetField field = fields.get(index);
+            ParquetType type = field.isScalarOrList() ? ParquetType.findType(field.getLeaf()) : null;
+            if (type == null) {
+                resolver.rejectColumnType(slots[index], field.describeType());
             } else {
-                resolver.rejectColumnType(
-                        slots[index],
-                        Objects.toString(leaf.logicalType(), leaf.type().name()));
+                columns.add(new Column(field, type, slots[index]));
             }
         }
         return columns;
@@ -95,21 +95,51 @@ final class ParquetReader implements FeatureFileReader {
 
     @Override
     public @Nullable Chunk readChunk() {
-        if (!columnReaders.nextBatch()) {
-            if (readRowCount != totalRowCount) {
-                throw invalidArgument("the data has %d rows, and the footer declares %d", readRowCount, totalRowCount);
+        while (readRowCount == rowGroupEnd) {
+            if (!rowGroups.hasNext()) {
+                if (readRowCount != totalRowCount) {
+                    throw invalidArgument("the row groups have %d rows, expected %d", readRowCount, totalRowCount);
+                }
+                return null;
             }
-            return null;
+            openRowGroup(rowGroups.next());
         }
-        ColumnValues[] values = new ColumnValues[columns.size()];
-        for (int index = 0; index < values.length; index++) {
-            Column column = columns.get(index);
-            values[index] = new ColumnValues(
-                    column, columnReaders.getColumnReader(projection.projectsAll() ? column.leafIndex() : index));
-        }
-        Chunk chunk = new ParquetChunk(file, readRowCount + 1, columnReaders.getRecordCount(), values);
-        readRowCount += columnReaders.getRecordCount();
+        int rowCount = (int) Math.min(rowsPerChunk, rowGroupEnd - readRowCount);
+        ParquetValues[] values = IntStream.range(0, columns.size())
+                .parallel()
+                .mapToObj(index -> new ParquetValues(columns.get(index), columnReaders.get(index), rowCount))
+                .toArray(ParquetValues[]::new);
+        Chunk chunk = new ParquetChunk(file, readRowCount + 1, rowCount, values);
+        readRowCount += rowCount;
         return chunk;
+    }
+
+    private void openRowGroup(RowGroup rowGroup) {
+        long rowCount = rowGroup.getNum_rows();
+        if (rowCount <= 0) {
+            return;
+        }
+        columnReaders = List.of(); // Frees the previous row group's pages before the next are allocated.
+        columnReaders = columns.parallelStream()
+                .map(column -> openColumn(rowGroup, column.field()))
+                .toList();
+        long valueCount = rowGroup.getColumns().stream()
+                .mapToLong(chunk -> chunk.getMeta_data().getNum_values())
+                .sum();
+        rowsPerChunk = Math.clamp(VALUES_PER_CHUNK * rowCount / valueCount, 1, MAX_ROWS_PER_CHUNK);
+        rowGroupEnd += rowCount;
+    }
+
+    private ColumnReader openColumn(RowGroup rowGroup, ParquetField field) {
+        ColumnMetaData chunk = rowGroup.getColumns().get(field.leafIndex()).getMeta_data();
+        // Past a final null, a ColumnReader returns further nulls instead of failing.
+        if (chunk.getNum_values() < rowGroup.getNum_rows()) {
+            throw invalidArgument(
+                    "column '%s' has %d values for %d rows",
+                    field.getName(), chunk.getNum_values(), rowGroup.getNum_rows());
+        }
+        return new ColumnReaderImpl(
+                field.toDescriptor(), new ParquetPageReader(channel, chunk), new PrimitiveConverter() {}, null);
     }
 
     @Override
@@ -131,8 +161,6 @@ final class ParquetReader implements FeatureFileReader {
 
     @Override
     public void close() throws IOException {
-        try (fileReader) {
-            columnReaders.close();
-        }
+        channel.close();
     }
 }

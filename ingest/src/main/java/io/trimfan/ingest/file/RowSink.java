@@ -5,6 +5,9 @@ package io.trimfan.ingest.file;
  * ColumnResolver} gave the value's column. A method refuses the current row by throwing {@code TrimfanException}.
  */
 public interface RowSink {
+    /** Whether omitting a value is the same as {@link #setNull}. */
+    boolean isNullable(int slot);
+
     void setNull(int slot);
 
     void setLong(int slot, long value);

@@ -1,0 +1,230 @@
+package io.trimfan.ingest.file;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.github.luben.zstd.Zstd;
+import com.google.common.hash.Hashing;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import net.jpountz.lz4.LZ4Factory;
+import org.apache.commons.io.IOUtils;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.Dictionary;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DataPageV1;
+import org.apache.parquet.column.page.DataPageV2;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.io.api.Binary;
+import org.jspecify.annotations.Nullable;
+import org.xerial.snappy.Snappy;
+
+/**
+ * Reads one column chunk a page at a time. Apache Parquet's own page reader needs Hadoop and loads whole row groups,
+ * which reach gigabytes in a file of 1,400 columns.
+ */
+@SuppressWarnings("NullAway") // Thrift marks even required fields nullable. A file that lacks one is reported corrupt.
+final class ParquetPageReader implements PageReader {
+    private static final int MAX_PAGE_BYTES = 256 << 20;
+
+    /** The library's dictionary has an object per entry, which makes each float16 cost several cache misses. */
+    private static final class FixedWidthDictionary extends Dictionary {
+        private final byte[] entries;
+        private final int width;
+
+        FixedWidthDictionary(Encoding encoding, byte[] entries, int width) {
+            super(encoding);
+            this.entries = entries;
+            this.width = width;
+        }
+
+        @Override
+        public int getMaxId() {
+            return entries.length / width - 1;
+        }
+
+        @Override
+        public Binary decodeToBinary(int id) {
+            return Binary.fromConstantByteArray(entries, id * width, width);
+        }
+    }
+
+    private final ColumnMetaData column;
+    private final InputStream input;
+    private @Nullable PageHeader nextHeader;
+
+    ParquetPageReader(FileChannel file, ColumnMetaData column) {
+        this.column = column;
+        long dictionaryOffset = column.getDictionary_page_offset();
+        long dataOffset = column.getData_page_offset();
+        input = openStream(file, dictionaryOffset > 0 ? Math.min(dictionaryOffset, dataOffset) : dataOffset);
+    }
+
+    /** Returns a stream with its own position, so that all columns share one file descriptor. */
+    static InputStream openStream(FileChannel file, long startOffset) {
+        return new BufferedInputStream(Channels.newInputStream(new ReadableByteChannel() {
+            private long offset = startOffset;
+
+            @Override
+            public int read(ByteBuffer target) throws IOException {
+                int byteCount = file.read(target, offset);
+                offset += Math.max(byteCount, 0);
+                return byteCount;
+            }
+
+            @Override
+            public boolean isOpen() {
+                return file.isOpen();
+            }
+
+            @Override
+            public void close() {}
+        }));
+    }
+
+    @Override
+    public long getTotalValueCount() {
+        return column.getNum_values();
+    }
+
+    @Override
+    public @Nullable DictionaryPage readDictionaryPage() {
+        try {
+            PageHeader header = Util.readPageHeader(input);
+            DictionaryPageHeader dictionary = header.getDictionary_page_header();
+            if (dictionary == null) {
+                nextHeader = header;
+                return null;
+            }
+            byte[] bytes = decompressBytes(readBody(header), header.getUncompressed_page_size());
+            Encoding encoding = convertEncoding(dictionary.getEncoding());
+            return new DictionaryPage(BytesInput.from(bytes), dictionary.getNum_values(), encoding) {
+                @Override
+                public Dictionary decode(ColumnDescriptor descriptor) {
+                    return column.getType() == Type.FIXED_LEN_BYTE_ARRAY
+                            ? new FixedWidthDictionary(
+                                    encoding,
+                                    bytes,
+                                    descriptor.getPrimitiveType().getTypeLength())
+                            : super.decode(descriptor);
+                }
+            };
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public DataPage readPage() {
+        try {
+            PageHeader header = nextHeader == null ? Util.readPageHeader(input) : nextHeader;
+            nextHeader = null;
+            return switch (header.getType()) {
+                case DATA_PAGE -> readPageV1(header);
+                case DATA_PAGE_V2 -> readPageV2(header);
+                default ->
+                    throw invalidArgument(
+                            "column %s has an unexpected %s", column.getPath_in_schema(), header.getType());
+            };
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private DataPage readPageV1(PageHeader header) throws IOException {
+        DataPageHeader page = header.getData_page_header();
+        return new DataPageV1(
+                BytesInput.from(decompressBytes(readBody(header), header.getUncompressed_page_size())),
+                page.getNum_values(),
+                header.getUncompressed_page_size(),
+                null,
+                convertEncoding(page.getRepetition_level_encoding()),
+                convertEncoding(page.getDefinition_level_encoding()),
+                convertEncoding(page.getEncoding()));
+    }
+
+    private DataPage readPageV2(PageHeader header) throws IOException {
+        DataPageHeaderV2 page = header.getData_page_header_v2();
+        byte[] body = readBody(header);
+        int repetitionSize = page.getRepetition_levels_byte_length();
+        int levelsSize = repetitionSize + page.getDefinition_levels_byte_length();
+        byte[] values = Arrays.copyOfRange(body, levelsSize, body.length);
+        if (page.isIs_compressed() && values.length > 0) {
+            values = decompressBytes(values, header.getUncompressed_page_size() - levelsSize);
+        }
+        return DataPageV2.uncompressed(
+                page.getNum_rows(),
+                page.getNum_nulls(),
+                page.getNum_values(),
+                BytesInput.from(body, 0, repetitionSize),
+                BytesInput.from(body, repetitionSize, levelsSize - repetitionSize),
+                convertEncoding(page.getEncoding()),
+                BytesInput.from(values),
+                null);
+    }
+
+    private byte[] readBody(PageHeader header) throws IOException {
+        int size = Math.max(header.getCompressed_page_size(), header.getUncompressed_page_size());
+        if (size > MAX_PAGE_BYTES) {
+            throw invalidArgument(
+                    "column %s has a page of %d bytes, the limit is %d",
+                    column.getPath_in_schema(), size, MAX_PAGE_BYTES);
+        }
+        byte[] body = IOUtils.readFully(input, header.getCompressed_page_size());
+        if (header.isSetCrc() && Hashing.crc32().hashBytes(body).asInt() != header.getCrc()) {
+            throw invalidArgument("column %s has a page with a wrong checksum", column.getPath_in_schema());
+        }
+        return body;
+    }
+
+    private byte[] decompressBytes(byte[] compressed, int size) throws IOException {
+        byte[] bytes = switch (column.getCodec()) {
+            case UNCOMPRESSED -> compressed;
+            case SNAPPY -> {
+                checkSize(Snappy.uncompressedLength(compressed), size);
+                yield Snappy.uncompress(compressed);
+            }
+            case ZSTD -> Zstd.decompress(compressed, size);
+            case LZ4_RAW -> LZ4Factory.safeInstance().safeDecompressor().decompress(compressed, size);
+            case GZIP -> {
+                try (InputStream stream = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+                    yield stream.readNBytes(size + 1);
+                }
+            }
+            default ->
+                throw invalidArgument(
+                        "compression %s is not supported, expected SNAPPY, ZSTD, GZIP or LZ4_RAW", column.getCodec());
+        };
+        checkSize(bytes.length, size);
+        return bytes;
+    }
+
+    private void checkSize(int size, int expectedSize) {
+        if (size != expectedSize) {
+            throw invalidArgument(
+                    "column %s has a page of %d bytes, expected %d", column.getPath_in_schema(), size, expectedSize);
+        }
+    }
+
+    private static Encoding convertEncoding(org.apache.parquet.format.Encoding encoding) {
+        return Encoding.valueOf(encoding.name());
+    }
+}
