@@ -10,7 +10,6 @@ import java.net.http.HttpClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -40,13 +39,15 @@ public final class ClusterMonitor {
     private volatile double origin;
 
     /** Takes each node's first sample. */
-    public ClusterMonitor(HttpClient client, List<MetricsEndpoint> endpoints, List<LocalProcess> processes) {
+    public ClusterMonitor(
+            HttpClient client,
+            List<MetricsEndpoint> endpoints,
+            List<String> offlineLeaves,
+            List<LocalProcess> processes) {
         scrapers = Maps.toMap(endpoints, endpoint -> new CounterScraper(client, endpoint.uri()));
         processSampler = new ProcessSampler(processes);
-        scrapers.keySet().stream()
-                .map(endpoint -> startTask(() -> scrapeNode(endpoint)))
-                .toList()
-                .forEach(CompletableFuture::join);
+        interruptedLeaves.addAll(offlineLeaves);
+        scrapeAllNodes();
     }
 
     /** Samples in the background for {@code durationSeconds} from {@code warmupEnd}. */
@@ -67,14 +68,7 @@ public final class ClusterMonitor {
     /** Takes each node's last sample. Call it after the sampling has ended and the last response has arrived. */
     public Measurements finishSampling() {
         sampleProcesses();
-        scrapers.keySet().stream()
-                .map(endpoint -> startTask(() -> {
-                    if (!scrapeNode(endpoint)) {
-                        interruptedLeaves.add(endpoint.nodeId());
-                    }
-                }))
-                .toList()
-                .forEach(CompletableFuture::join);
+        scrapeAllNodes();
         // The operating system's figure replaces a node's own wherever the node is on this machine.
         cpuSecondsByRole.putAll(processSampler.getCpuSecondsByRole());
         return new Measurements(
@@ -108,11 +102,21 @@ public final class ClusterMonitor {
         processSampler.takeSample((int) (BenchClock.getSeconds() - origin));
     }
 
-    private boolean scrapeNode(MetricsEndpoint endpoint) {
-        Optional<CounterScraper.Increase> increase =
-                requireNonNull(scrapers.get(endpoint)).scrapeIncrease();
-        increase.ifPresent(value -> addIncrease(endpoint, value));
-        return increase.isPresent();
+    private void scrapeAllNodes() {
+        double start = BenchClock.getSeconds();
+        scrapers.keySet().stream()
+                .map(endpoint -> startTask(() -> scrapeNode(endpoint)))
+                .toList()
+                .forEach(CompletableFuture::join);
+        scrapers.forEach((endpoint, scraper) -> {
+            if (!scraper.hasScrapedSince(start)) {
+                interruptedLeaves.add(endpoint.nodeId());
+            }
+        });
+    }
+
+    private void scrapeNode(MetricsEndpoint endpoint) {
+        requireNonNull(scrapers.get(endpoint)).scrapeIncrease().ifPresent(increase -> addIncrease(endpoint, increase));
     }
 
     private synchronized void addIncrease(MetricsEndpoint endpoint, CounterScraper.Increase increase) {

@@ -72,6 +72,10 @@ final class CounterScraper {
         return isFirst ? Optional.empty() : Optional.of(increase);
     }
 
+    boolean hasScrapedSince(double time) {
+        return previousTime >= time;
+    }
+
     private static Map<String, Double> parseSeries(String text) {
         return text.lines()
                 .filter(line ->

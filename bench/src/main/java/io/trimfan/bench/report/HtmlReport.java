@@ -78,7 +78,11 @@ public final class HtmlReport {
                                 midpoint,
                                 second -> second.requestCount() - second.completeCount() - second.refusedCount()),
                 new SvgChart("Bytes to leaves, MB per second")
-                        .addSeries("required", timeline, midpoint, second -> second.requiredBytes() / 1e6)
+                        .addSeries(
+                                "required by the partitions that answered",
+                                timeline,
+                                midpoint,
+                                second -> second.requiredBytes() / 1e6)
                         .addSeries("sent", timeline, midpoint, second -> second.sentBytes() / 1e6));
     }
 

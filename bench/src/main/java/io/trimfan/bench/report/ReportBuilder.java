@@ -136,6 +136,9 @@ public final class ReportBuilder {
 
     private Report.ByteCounts checkLeaves(boolean trimming) {
         LeafAudit audit = new LeafAudit(observation, tally);
+        if (measurements.leafIntervals().isEmpty()) {
+            violations.add("no leaf's /metrics could be read, so its bytes and its scoring are unchecked");
+        }
         List<String> uncounted = audit.findLeavesWithUncountedScores();
         if (!uncounted.isEmpty()) {
             violations.add("responses have more scores from %s than those leaves counted".formatted(uncounted));

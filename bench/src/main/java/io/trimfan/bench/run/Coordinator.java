@@ -117,7 +117,7 @@ public final class Coordinator implements AutoCloseable {
         }
         rollouts.restoreInitialVersions();
         RequestGenerator generator = new RequestGenerator(workload);
-        ClusterMonitor monitor = new ClusterMonitor(httpClient, listEndpoints(), listProcesses(driverPid));
+        ClusterMonitor monitor = createMonitor(driverPid);
         EventRunner eventRunner =
                 new EventRunner(rollouts, fault -> requireNonNull(injector).injectFault(fault));
 
@@ -145,20 +145,23 @@ public final class Coordinator implements AutoCloseable {
                 new Trial(workload, origin, getHistory(), faults, outages), describeStore(), measurements, errors);
     }
 
-    private List<MetricsEndpoint> listEndpoints() {
+    private ClusterMonitor createMonitor(long driverPid) {
         String rootScheme = cluster.loadCredentials().getTls() == null ? "http" : "https";
         List<MetricsEndpoint> endpoints = new ArrayList<>();
         for (String root : cluster.roots()) {
             endpoints.add(new MetricsEndpoint(root, null, URI.create(rootScheme + "://" + root + "/metrics")));
         }
+        List<String> offlineLeaves = new ArrayList<>();
         for (RegisteredLeaf leaf : new TopologyAdmin(registry).listLeaves()) {
             LeafRecord record = leaf.record();
-            if (record != null) {
+            if (record == null) {
+                offlineLeaves.add(leaf.getLeafId());
+            } else {
                 URI uri = URI.create("http://" + record.adminAddress() + "/metrics");
                 endpoints.add(new MetricsEndpoint(record.leafId(), record.partition(), uri));
             }
         }
-        return endpoints;
+        return new ClusterMonitor(httpClient, endpoints, offlineLeaves, listProcesses(driverPid));
     }
 
     private List<LocalProcess> listProcesses(long driverPid) {

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class FeatureWriter {
     private static final int LOAD_BATCH_SIZE = 500;
     private static final double TICK_SECONDS = 0.01;
+    // Each batch costs an fsync, which at a low update rate would be most of the cost.
+    private static final int UPDATE_BATCH_SIZE = 40;
+    private static final double MAX_UPDATE_TICK_SECONDS = 0.25;
     private static final double RETRY_SECONDS = 0.2;
     private static final int ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120;
     // A backfill shares the store with serving, so it is paced, as a production pipeline would be.
@@ -98,9 +101,11 @@ final class FeatureWriter {
         }
         RowPacker packer = new RowPacker(features);
         RandomGenerator random = Seeds.createRandom(plan.workload().seed(), "updates", plan.trialIndex());
+        double tickSeconds = Math.clamp(
+                UPDATE_BATCH_SIZE / traffic.featureUpdatesPerSecond(), TICK_SECONDS, MAX_UPDATE_TICK_SECONDS);
         double dueCount = 0;
-        for (double second = -traffic.warmupSeconds(); second < traffic.getDurationSeconds(); second += TICK_SECONDS) {
-            dueCount += traffic.featureUpdatesPerSecond() * TICK_SECONDS;
+        for (double second = -traffic.warmupSeconds(); second < traffic.getDurationSeconds(); second += tickSeconds) {
+            dueCount += traffic.featureUpdatesPerSecond() * tickSeconds;
             int epoch = generator.getPopularityEpoch(second);
             int[] ids = IntStream.generate(() -> (int) generator.drawCandidates(1, epoch, random)[0])
                     .limit((long) dueCount)

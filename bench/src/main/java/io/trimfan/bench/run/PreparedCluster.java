@@ -41,9 +41,7 @@ public final class PreparedCluster implements AutoCloseable {
     /** {@code workload} may differ from the prepared one in its traffic and events. */
     public static PreparedCluster open(ClusterFile cluster, Workload workload, Path stateFile) throws IOException {
         State state = Json.parse(Files.readAllBytes(stateFile), State.class, stateFile.toString());
-        if (!state.workload()
-                .withSchedule(workload.traffic(), workload.events())
-                .equals(workload)) {
+        if (!state.workload().equalsExceptSchedule(workload)) {
             throw invalidArgument(
                     "workload '%s' differs in more than traffic and events from the one that %s was prepared for",
                     workload.name(), stateFile);

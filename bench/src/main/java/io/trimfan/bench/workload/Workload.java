@@ -131,6 +131,14 @@ public record Workload(
         return parse(Json.toBytes(document));
     }
 
+    /** Whether {@code other} differs at most in its labels, traffic and events. */
+    public boolean equalsExceptSchedule(Workload other) {
+        List<String> ignoredKeys = List.of("name", "description", "traffic", "events");
+        ObjectNode document = Json.MAPPER.valueToTree(this);
+        ObjectNode otherDocument = Json.MAPPER.valueToTree(other);
+        return document.remove(ignoredKeys).equals(otherDocument.remove(ignoredKeys));
+    }
+
     private static void checkFault(Event.Fault fault, int partitionCount) {
         checkAtLeast("count", fault.count(), 1);
         Integer partition = fault.partition();

@@ -1,0 +1,98 @@
+package io.trimfan.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.trimfan.core.Json;
+import io.trimfan.launcher.ClusterSpec;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The benchmark against real processes, on a workload with every feature type, a backfill and a rollback. */
+class BenchCommandsTest {
+    private static final Path WORKLOAD = Path.of("../workloads/every-type.json");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void runChecksEveryResponseAndLeavesNoProcess() throws IOException {
+        List<ProcessHandle> childrenBefore = ProcessHandle.current().children().toList();
+        Path reportFile = directory.resolve("report.json");
+
+        Cli.runCommand(
+                        "bench",
+                        "run",
+                        WORKLOAD,
+                        "--report",
+                        reportFile,
+                        "--feature-store=sqlite",
+                        "--root-option=warm-up=off",
+                        "--leaf-option=warm-up=off",
+                        "--warmup=5s")
+                .assertSuccess();
+
+        JsonNode report = Json.MAPPER.readTree(reportFile.toFile());
+        assertWholeWorkloadRan(report);
+        assertThat(report.get("feature_store").asText()).isEqualTo("SQLite");
+        assertThat(directory.resolve("report.html")).content().contains("rollback model-1 version 2 to 1");
+        assertThat(ProcessHandle.current().children()).isSubsetOf(childrenBefore);
+    }
+
+    @Test
+    void twoDriversShareARunOnASecuredCluster() throws IOException {
+        Path state = directory.resolve("state.json");
+        Path first = directory.resolve("first.json");
+        Path second = directory.resolve("second.json");
+        try (TestCluster cluster =
+                TestCluster.start(3, spec -> spec.replicaCount(1).security(ClusterSpec.Security.TLS))) {
+            cluster.runCommand("bench", "prepare", WORKLOAD, "--state", state);
+            cluster.tryCommand("bench", "drive", "../workloads/small.json", "--state", state)
+                    .assertFailure("differs in more than traffic and events");
+            String address = "127.0.0.1:" + findFreePort();
+            var follower = CompletableFuture.runAsync(
+                    () -> cluster.runCommand("bench", "drive", "--join", address, "--result", second),
+                    Thread.ofPlatform().daemon()::start);
+            cluster.runCommand(
+                    "bench",
+                    "drive",
+                    WORKLOAD,
+                    "--state",
+                    state,
+                    "--drivers=2",
+                    "--listen",
+                    address,
+                    "--result",
+                    first,
+                    "--warmup=5s");
+            follower.join();
+        }
+
+        Cli.runCommand("bench", "merge", first).assertFailure("expected one each from 0 to 1");
+        assertWholeWorkloadRan(Cli.runCommand("bench", "merge", second, first, "--json")
+                .assertSuccess()
+                .parseJson());
+    }
+
+    private static void assertWholeWorkloadRan(JsonNode report) {
+        assertThat(report.get("request_count").asInt()).isBetween(130, 230);
+        assertThat(report.get("checked_score_count").asInt()).isGreaterThan(20_000);
+        assertThat(report.get("events")).hasSize(4);
+        assertThat(report.at("/unscored_reasons/ENTITY_NOT_FOUND").asInt()).isPositive();
+        assertThat(report.at("/bytes/worst_leaf_ratio").asDouble()).isPositive();
+        assertThat(report.at("/cpu_ms_per_request/root").asDouble()).isPositive();
+        assertThat(report.at("/root_stages_ms/total/p50").asDouble()).isPositive();
+    }
+
+    private static int findFreePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+}
