@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.InputStreamReader;
 import java.util.Iterator;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -15,6 +16,7 @@ final class LightGbmDocument {
     private static final String TREE_PREFIX = "Tree=";
     private static final String END_OF_TREES = "end of trees";
     private static final String PANDAS_PREFIX = "pandas_categorical:";
+    private static final Set<String> PARAMETER_DELIMITERS = Set.of("parameters:", "end of parameters");
 
     private final byte[] text;
 
@@ -49,6 +51,10 @@ final class LightGbmDocument {
 
     /** Returns the JSON array of category lists that the Python package appends, which is empty if there is none. */
     String readPandasCategories() {
+        // The lists follow the parameters, so a file that ends among those may have lost them.
+        if (streamLines().filter(PARAMETER_DELIMITERS::contains).count() == 1) {
+            throw invalidArgument("LightGBM model is truncated: the line 'end of parameters' is missing");
+        }
         return streamLines()
                 .filter(line -> line.startsWith(PANDAS_PREFIX))
                 .map(line -> line.substring(PANDAS_PREFIX.length()))

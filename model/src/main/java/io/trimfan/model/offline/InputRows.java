@@ -6,6 +6,8 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
@@ -28,6 +30,8 @@ import java.util.function.Consumer;
  */
 public final class InputRows {
     private static final String ABSENT_KEY = "_absent";
+    // Python writes a missing value as a bare NaN, which is null in a nullable scalar.
+    private static final ObjectReader READER = Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
     private InputRows() {}
 
@@ -35,7 +39,7 @@ public final class InputRows {
     public static void forEachRow(
             Path file, Catalog catalog, Signature signature, Consumer<Map<String, FeatureValue>> consumer)
             throws IOException {
-        try (JsonParser parser = Json.MAPPER.createParser(Files.newInputStream(file))) {
+        try (JsonParser parser = READER.createParser(Files.newInputStream(file))) {
             try {
                 while (parser.nextToken() != null) {
                     consumer.accept(readRow(parser, catalog, signature));

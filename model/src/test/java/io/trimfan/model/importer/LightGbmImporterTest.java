@@ -76,6 +76,11 @@ class LightGbmImporterTest {
     }
 
     @Test
+    void refusesFileTruncatedBeforePandasCategories() {
+        assertRefused(MODEL.replace("pandas_categorical:null", "parameters:\n[boosting: gbdt]"), "truncated");
+    }
+
+    @Test
     void readsWindowsLineEndings() {
         assertThat(importText(MODEL.replace("\n", "\r\n"))).isEqualTo(importText(MODEL));
     }

@@ -41,9 +41,10 @@ class OfflineScoringTest {
                 {"id":"7","hour":1,"ctr":0.5,"label":{"clicked":true}}
 
                 {"id":8,"hour":5}
+                {"hour":5,"ctr":NaN}
                 {"hour":5,"_absent":["unread"]}
                 {"hour":5,"_absent":["ctr"]}
-                """)).isEqualTo(new float[] {1.5f, 3, 3, Float.NaN});
+                """)).isEqualTo(new float[] {1.5f, 3, 3, 3, Float.NaN});
     }
 
     @ParameterizedTest
