@@ -51,12 +51,18 @@ public final class DemoCommand implements Callable<Integer> {
 
         Report report = BenchRunner.runWorkload(workload, options);
 
-        output.printResult(report, () -> output.printLine("%n%s", ReportSummary.format(report)));
+        output.printResult(report, () -> printReport(report));
         report.violations().forEach(violation -> errors.println("error: " + violation));
         if (directory != null) {
             messages.println(describeNextSteps(LocalCluster.open(directory)));
         }
         return report.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private void printReport(Report report) {
+        output.printLine("");
+        report.events().forEach(event -> output.printLine("at %4.1f s     %s", event.startSecond(), event.description()));
+        output.printLine("%s", ReportSummary.format(report));
     }
 
     private static String describeNextSteps(LocalCluster cluster) {

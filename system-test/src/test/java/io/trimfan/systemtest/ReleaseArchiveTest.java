@@ -1,0 +1,61 @@
+package io.trimfan.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.launcher.LocalCluster;
+import io.trimfan.launcher.Processes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReleaseArchiveTest {
+    private static final Duration SCRIPT_TIMEOUT = Duration.ofMinutes(10);
+
+    @TempDir
+    private Path directory;
+
+    @AfterEach
+    void stopClusters() throws IOException {
+        try (Stream<Path> children = Files.list(directory)) {
+            children.filter(LocalCluster::existsIn).map(LocalCluster::open).forEach(LocalCluster::stop);
+        }
+    }
+
+    @Test
+    void demoRunsFromTheArchiveAndPrintsWorkingCommands() throws Exception {
+        runScript("tar --extract --strip-components=1 --file \"$(\"$CHECKOUT/bin/release\")\"").assertSuccess();
+
+        Cli.Result demo = runScript("bin/trimfan demo --keep").assertSuccess();
+
+        assertThat(demo.stdout()).contains("canary", "rollback", ": 0 wrong", "PASSED");
+        assertThat(demo.stderr()).doesNotContain("WARNING");
+        List<String> commands = demo.stdout().lines().filter(line -> line.startsWith("  ")).toList();
+        assertThat(commands).hasSize(3);
+        assertThat(runScript(commands.get(0)).parseJson().get("complete").asBoolean()).isTrue();
+        assertThat(runScript(commands.get(1)).assertSuccess().stdout()).contains("p1-1");
+        assertThat(runScript(commands.get(2)).assertSuccess().stdout()).contains("stopped");
+        for (String role : List.of("root", "leaf", "registry")) {
+            assertThat(runScript("TRIMFAN_PORT=many bin/trimfan " + role).stderr()).contains("'many' is not an int");
+        }
+    }
+
+    private Cli.Result runScript(String script) throws IOException, InterruptedException {
+        Path stdout = directory.resolve("stdout");
+        Path stderr = directory.resolve("stderr");
+        ProcessBuilder builder = new ProcessBuilder("bash", "-c", script)
+                .directory(directory.toFile())
+                .redirectOutput(stdout.toFile())
+                .redirectError(stderr.toFile());
+        builder.environment().put("CHECKOUT", Path.of("..").toAbsolutePath().toString());
+        builder.environment().put("TRIMFAN_CLI_JAVA_OPTIONS", "-Djava.io.tmpdir=" + directory);
+        Process process = Processes.startAttached(builder);
+        assertThat(process.waitFor(SCRIPT_TIMEOUT)).as("'%s' exits", script).isTrue();
+        return new Cli.Result(process.exitValue(), Files.readString(stdout), Files.readString(stderr));
+    }
+}
