@@ -29,19 +29,23 @@ class ReleaseArchiveTest {
 
     @Test
     void demoRunsFromTheArchiveAndPrintsWorkingCommands() throws Exception {
-        runScript("tar --extract --strip-components=1 --file \"$(\"$CHECKOUT/bin/release\")\"").assertSuccess();
+        runScript("tar --extract --strip-components=1 --file \"$(\"$CHECKOUT/bin/release\")\"")
+                .assertSuccess();
 
         Cli.Result demo = runScript("bin/trimfan demo --keep").assertSuccess();
 
         assertThat(demo.stdout()).contains("canary", "rollback", ": 0 wrong", "PASSED");
         assertThat(demo.stderr()).doesNotContain("WARNING");
-        List<String> commands = demo.stdout().lines().filter(line -> line.startsWith("  ")).toList();
+        List<String> commands =
+                demo.stdout().lines().filter(line -> line.startsWith("  ")).toList();
         assertThat(commands).hasSize(3);
-        assertThat(runScript(commands.get(0)).parseJson().get("complete").asBoolean()).isTrue();
+        assertThat(runScript(commands.get(0)).parseJson().get("complete").asBoolean())
+                .isTrue();
         assertThat(runScript(commands.get(1)).assertSuccess().stdout()).contains("p1-1");
         assertThat(runScript(commands.get(2)).assertSuccess().stdout()).contains("stopped");
         for (String role : List.of("root", "leaf", "registry")) {
-            assertThat(runScript("TRIMFAN_PORT=many bin/trimfan " + role).stderr()).contains("'many' is not an int");
+            assertThat(runScript("TRIMFAN_PORT=many bin/trimfan " + role).stderr())
+                    .contains("'many' is not an int");
         }
     }
 

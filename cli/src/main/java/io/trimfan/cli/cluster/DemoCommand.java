@@ -61,7 +61,8 @@ public final class DemoCommand implements Callable<Integer> {
 
     private void printReport(Report report) {
         output.printLine("");
-        report.events().forEach(event -> output.printLine("at %4.1f s     %s", event.startSecond(), event.description()));
+        report.events()
+                .forEach(event -> output.printLine("at %4.1f s     %s", event.startSecond(), event.description()));
         output.printLine("%s", ReportSummary.format(report));
     }
 

@@ -1,0 +1,22 @@
+# Three registry members, two roots and two partitions. docs/operations.md gives the steps, and says what was checked.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+resources:
+  - registry.yaml
+  - roots.yaml
+  - partitions/p0
+  - partitions/p1
+images:
+  - name: trimfan
+    newTag: 0.1.0
+configMapGenerator:
+  - name: trimfan
+    literals:
+      - TRIMFAN_REGISTRY=registry-1.registry:2181,registry-2.registry:2181,registry-3.registry:2181
+      - TRIMFAN_FEATURE_STORE=valkey://valkey:6379
+      - TRIMFAN_HOST=0.0.0.0
+      - TRIMFAN_CREDENTIALS=/etc/trimfan/credentials.json
+patches:
+  - path: pod-defaults.yaml
+    target:
+      kind: StatefulSet|Deployment

@@ -1,0 +1,49 @@
+# The replicas of one partition. They have no disk; a StatefulSet gives them the stable IDs that canaries are assigned to.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: leaf
+spec:
+  serviceName: leaf
+  replicas: 2
+  podManagementPolicy: Parallel
+  minReadySeconds: 5
+  selector:
+    matchLabels: &labels {app.kubernetes.io/component: leaf}
+  template:
+    metadata:
+      labels: *labels
+    spec:
+      topologySpreadConstraints:
+        - {maxSkew: 1, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: ScheduleAnyway, labelSelector: {matchLabels: *labels}}
+      containers:
+        - name: trimfan
+          image: trimfan
+          args:
+            - leaf
+            - --id=$(POD_NAME)
+            - --partition=$(PARTITION)
+            - --port=7100
+            - --admin-port=7101
+            - --advertise=$(POD_IP)
+            - --threads=2
+          env:
+            - name: PARTITION
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['partition']"}}
+          ports:
+            - {name: http, containerPort: 7101}
+          resources:
+            requests: {cpu: 2, memory: 4Gi}
+            limits: {memory: 4Gi}
+      volumes:
+        - name: credentials
+          secret: {secretName: trimfan, defaultMode: 0440, items: [{key: leaf.json, path: credentials.json}]}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: leaf
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/component: leaf}

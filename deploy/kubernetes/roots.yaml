@@ -1,0 +1,55 @@
+# Headless, so that a gRPC client resolves every root and balances its calls over them.
+apiVersion: v1
+kind: Service
+metadata:
+  name: root
+spec:
+  clusterIP: None
+  selector: {app.kubernetes.io/component: root}
+  ports:
+    - {name: http, port: 8080}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: root
+spec:
+  replicas: 2
+  # Longer than clients cache DNS records, so they learn of a new root before the old ones are gone.
+  minReadySeconds: 60
+  strategy:
+    rollingUpdate: {maxSurge: 25%, maxUnavailable: 0}
+  selector:
+    matchLabels: &labels {app.kubernetes.io/component: root}
+  template:
+    metadata:
+      labels: *labels
+    spec:
+      topologySpreadConstraints:
+        - {maxSkew: 1, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: ScheduleAnyway, labelSelector: {matchLabels: *labels}}
+      containers:
+        - name: trimfan
+          image: trimfan
+          args: [root, --id=$(POD_NAME), --port=8080, --advertise=$(POD_IP), --threads=4, --cache-megabytes=1024]
+          ports:
+            - {name: http, containerPort: 8080}
+          # No CPU limit: throttling pauses a process for most of a 120 ms deadline.
+          resources:
+            requests: {cpu: 4, memory: 10Gi}
+            limits: {memory: 10Gi}
+          lifecycle:
+            # Keeps accepting connections until the removal of this endpoint has propagated. SIGTERM then drains.
+            preStop:
+              sleep: {seconds: 10}
+      volumes:
+        - name: credentials
+          secret: {secretName: trimfan, defaultMode: 0440, items: [{key: root.json, path: credentials.json}]}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: root
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/component: root}
