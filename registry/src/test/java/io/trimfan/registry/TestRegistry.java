@@ -95,6 +95,11 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
         return client;
     }
 
+    /** Makes later clients see an empty registry. */
+    public void selectNewChroot() {
+        chroot = "/" + UUID.randomUUID();
+    }
+
     public void startServer() throws IOException {
         server = RegistryServer.start(options);
         await().until(server::isReady);
@@ -133,7 +138,7 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
     public void afterEach(ExtensionContext context) {
         runConcurrently(clients.size(), index -> clients.get(index).close());
         clients.clear();
-        chroot = "/" + UUID.randomUUID();
+        selectNewChroot();
     }
 
     @Override

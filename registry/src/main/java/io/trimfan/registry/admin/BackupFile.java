@@ -55,7 +55,8 @@ final class BackupFile implements Closeable {
         if (Files.exists(file)) {
             throw new TrimfanException(Code.FAILED_PRECONDITION, "%s already exists and was not overwritten", file);
         }
-        Path temporaryFile = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), ".backup", ".tmp");
+        Path directory = file.toAbsolutePath().resolveSibling("").toRealPath();
+        Path temporaryFile = Files.createTempFile(directory, ".backup", ".tmp");
         try (FileOutputStream output = new FileOutputStream(temporaryFile.toFile());
                 ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(output))) {
             writeEntry(zip, INDEX, Json.toBytes(index));

@@ -37,7 +37,7 @@ final class ZooKeeperConfiguration {
     private ZooKeeperConfiguration() {}
 
     static QuorumPeerConfig createConfig(RegistryOptions options) throws IOException {
-        Files.writeString(options.dataDirectory().resolve(ID_FILE), Integer.toString(options.id()));
+        storeMemberId(options);
         ZooKeeperConfiguration configuration = new ZooKeeperConfiguration();
         configuration.configureMembers(options);
         configuration.configureResources();
@@ -55,6 +55,22 @@ final class ZooKeeperConfiguration {
             throw new TrimfanException(Code.INVALID_ARGUMENT, e, "invalid registry configuration: %s", e.getMessage());
         }
         return config;
+    }
+
+    private static void storeMemberId(RegistryOptions options) throws IOException {
+        Path file = options.dataDirectory().resolve(ID_FILE);
+        String id = Integer.toString(options.id());
+        String storedId = Files.exists(file) ? Files.readString(file).trim() : "";
+        if (storedId.isEmpty()) {
+            Files.writeString(file, id);
+        } else if (!storedId.equals(id)) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "%s is the data directory of member %s, not of member %s",
+                    options.dataDirectory(),
+                    storedId,
+                    id);
+        }
     }
 
     private void configureMembers(RegistryOptions options) throws IOException {

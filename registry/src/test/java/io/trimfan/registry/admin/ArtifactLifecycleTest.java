@@ -89,6 +89,22 @@ class ArtifactLifecycleTest {
     }
 
     @Test
+    void restoreKeepsCollectedVersionsRetiredFeaturesAndHistory(@TempDir Path directory) throws IOException {
+        new RolloutAdmin(client).undeployModel("click", null, createRequest());
+        new CatalogAdmin(client).setRetired(List.of("age"), true);
+        collector.collectGarbage(1);
+        Path file = directory.resolve("backup.zip");
+        new RecoveryAdmin(client).createBackup(file);
+
+        REGISTRY.selectNewChroot();
+        RegistryClient restored = REGISTRY.connectClient();
+        new RecoveryAdmin(restored).restoreBackup(file);
+        assertThatThrownBy(() -> restored.fetchArtifact("click", "1")).hasMessageContaining("garbage-collected");
+        assertThat(new CatalogAdmin(restored).listRetiredFeatures()).containsExactly("age");
+        assertThat(new RolloutAdmin(restored).getDeployment("click").history()).hasSize(2);
+    }
+
+    @Test
     void backupAndRestoreNeverOverwrite(@TempDir Path directory) throws IOException {
         RecoveryAdmin recovery = new RecoveryAdmin(client);
         Path file = directory.resolve("backup.zip");
