@@ -8,7 +8,7 @@ import io.trimfan.node.NodeOptions;
  *
  * @param adminPort the port of the metrics and health endpoints
  */
-public record LeafOptions(NodeOptions node, String partition, int adminPort) {
+public record LeafOptions(NodeOptions node, String partition, int adminPort, int rowCacheMegabytes) {
     public LeafOptions {
         Names.checkName("partition", partition);
     }

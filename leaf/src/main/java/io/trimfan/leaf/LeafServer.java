@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.reuse.ReuseWarmUp;
 import io.trimfan.node.AdminServer;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.NodeOptions;
@@ -13,6 +14,7 @@ import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -37,6 +39,7 @@ public final class LeafServer implements AutoCloseable {
     private final LeafMetrics metrics = new LeafMetrics(meterRegistry);
     private final ExecutorService loaderThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("model-loader").daemon().factory());
+    private final RowAssembler rows;
     private final AdminServer adminServer;
     private final EventLoops eventLoops;
     private final RegistryClient registry;
@@ -48,6 +51,7 @@ public final class LeafServer implements AutoCloseable {
     public LeafServer(LeafOptions options) {
         this.options = options;
         node = options.node();
+        rows = new RowAssembler((long) options.rowCacheMegabytes() << 20, meterRegistry);
         adminServer =
                 AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
         eventLoops = new EventLoops("scorer", node.threadCount());
@@ -77,7 +81,7 @@ public final class LeafServer implements AutoCloseable {
                 eventLoops,
                 node.bindAddress(),
                 node.credentials().getTls(),
-                () -> new LeafSession(manager, node.credentials(), metrics));
+                () -> new LeafSession(manager, rows, node.credentials(), metrics));
         listenStartNanos = System.nanoTime();
         Runnable publisher = () -> publishRecord(manager.getState(), node.resolveAdvertisedAddress(port));
         manager.addListener(publisher);
@@ -95,6 +99,7 @@ public final class LeafServer implements AutoCloseable {
         registry.close();
         loaderThread.shutdownNow();
         eventLoops.close();
+        rows.close();
         adminServer.close();
     }
 
@@ -111,11 +116,23 @@ public final class LeafServer implements AutoCloseable {
                     LoadedModel model =
                             LoadedModel.importArtifact(registry.fetchArtifact(name.model(), name.version()));
                     if (node.warmUp()) {
-                        model.warmUp();
+                        warmUpModel(model);
                     }
                     return model;
                 },
                 loaderThread);
+    }
+
+    private void warmUpModel(LoadedModel model) {
+        // By default, only roots on other machines send reuse payloads.
+        if (!InetAddress.getLoopbackAddress()
+                .getHostAddress()
+                .equals(node.bindAddress().getHost())) {
+            ReuseWarmUp.warmUp(model.getSignature());
+        }
+        if (!model.warmUp()) {
+            logger.warn("The warm-up of {} timed out, so its first requests may be slow", model.getName());
+        }
     }
 
     private void publishRecord(ServingState state, HostAndPort address) {

@@ -5,14 +5,17 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.reuse.ReuseDecoder;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
+import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.Refusal;
 import io.trimfan.transport.Message.Rejection;
@@ -26,6 +29,7 @@ import io.trimfan.transport.Message.Withdrawal;
 import io.trimfan.transport.ProtocolException;
 import io.trimfan.transport.Scheduler;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +44,7 @@ public final class LeafSession implements LinkListener {
     private static final Logger logger = LoggerFactory.getLogger(LeafSession.class);
 
     private final ModelManager models;
+    private final RowAssembler rows;
     private final Credentials credentials;
     private final LeafMetrics metrics;
     private final QueueDelayEstimator queueDelay = new QueueDelayEstimator();
@@ -51,7 +56,8 @@ public final class LeafSession implements LinkListener {
     private @Nullable Signature unionSignature;
     private @Nullable Signature signatureWithinUnion;
 
-    public LeafSession(ModelManager models, Credentials credentials, LeafMetrics metrics) {
+    public LeafSession(ModelManager models, RowAssembler rows, Credentials credentials, LeafMetrics metrics) {
+        this.rows = rows;
         this.models = models;
         this.credentials = credentials;
         this.metrics = metrics;
@@ -74,6 +80,7 @@ public final class LeafSession implements LinkListener {
         }
         switch (message) {
             case ScoreRequest request -> getLink().send(answerRequest(request, state));
+            case CacheQuery query -> getLink().send(rows.answerQuery(query));
             case Ping ping -> {
                 queueDelay.recordFrame(ping.sentNanos(), getNanoTime());
                 getLink().send(ping);
@@ -172,7 +179,16 @@ public final class LeafSession implements LinkListener {
     }
 
     private Message scoreRequest(ScoreRequest request, LoadedModel model, Signature payloadSignature, long startNanos) {
-        float[] scores = model.scorePayload(payloadSignature, request.payload().asSegment(), request.rowCount());
+        MemorySegment columns = request.payload().asSegment();
+        if (request.reusesRows()) {
+            switch (rows.assembleColumns(payloadSignature, columns, request.rowCount())) {
+                case ReuseDecoder.Assembled assembled -> columns = assembled.payload();
+                case ReuseDecoder.MissingRows missing -> {
+                    return new MissingRows(request.requestId(), missing.rows());
+                }
+            }
+        }
+        float[] scores = model.scorePayload(payloadSignature, columns, request.rowCount());
         ModelVersion name = model.getName();
         metrics.recordScores(name, scores.length, getNanoTime() - startNanos);
         return new ScoreReply(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
@@ -12,6 +13,7 @@ import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.reuse.TrimmedRowCache;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
 import io.trimfan.transport.LeafIdentity;
@@ -54,7 +56,9 @@ final class LeafWarmUp implements LinkListener {
     private LeafWarmUp() {}
 
     static void warmUp() {
-        try (EventLoops eventLoops = new EventLoops(NAME, 1)) {
+        MeterRegistry meters = Metrics.createRegistry();
+        try (RowAssembler rows = new RowAssembler(TrimmedRowCache.MIN_CAPACITY, meters);
+                EventLoops eventLoops = new EventLoops(NAME, 1)) {
             EventLoopScheduler scheduler = eventLoops.getSchedulers().getFirst();
             LoadedModel model =
                     LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE));
@@ -63,12 +67,12 @@ final class LeafWarmUp implements LinkListener {
             models.updateDesiredState(new DesiredState(
                     new Topology(revision, List.of(NAME), Map.of(NAME, NAME)),
                     new Deployment(NAME, revision, NAME, null, List.of(), List.of())));
-            LeafMetrics metrics = new LeafMetrics(Metrics.createRegistry());
+            LeafMetrics metrics = new LeafMetrics(meters);
             int port = LinkServer.listen(
                     eventLoops,
                     HostAndPort.fromParts("127.0.0.1", 0),
                     null,
-                    () -> new LeafSession(models, Credentials.NONE, metrics));
+                    () -> new LeafSession(models, rows, Credentials.NONE, metrics));
             LeafWarmUp client = new LeafWarmUp();
             new NettyConnector(scheduler, null, null).connect("127.0.0.1:" + port, client);
             client.done.join();
@@ -91,6 +95,7 @@ final class LeafWarmUp implements LinkListener {
                     .send(new ScoreRequest(
                             sentCount++,
                             SIGNATURE.getId(),
+                            false,
                             System.nanoTime(),
                             Integer.MAX_VALUE,
                             ROW_COUNT,

@@ -50,8 +50,9 @@ public final class LoadedModel {
         return signature;
     }
 
-    void warmUp() {
-        compiledModel.warmUp();
+    /** Returns whether the JIT compiled the scorer before the warm-up's timeout. */
+    boolean warmUp() {
+        return compiledModel.warmUp();
     }
 
     /** Validates and scores a payload laid out by {@code payloadSignature}, which must contain the model's. */

@@ -3,6 +3,7 @@ package io.trimfan.root;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.node.NodeOptions;
+import io.trimfan.root.engine.RowReuse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ public record RootOptions(
         String featureStore,
         int cacheMegabytes,
         boolean trimming,
+        RowReuse rowReuse,
         @Nullable String congestionControl) {
     public RootOptions {
         long heapMegabytes = Runtime.getRuntime().maxMemory() >> 20;

@@ -52,6 +52,7 @@ public final class RootServer implements AutoCloseable {
                 node.credentials(),
                 (long) options.cacheMegabytes() << 20,
                 options.trimming(),
+                options.rowReuse(),
                 new SplittableRandom().nextLong());
         engine = new ScoringEngine(settings, runtimes, store::fetchRows, registry::isConnected, meterRegistry);
         meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);

@@ -4,10 +4,11 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.Topology;
+import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that a root and a leaf say to each other. A leaf answers score requests in the order received. */
+/** Everything that a root and a leaf say to each other. A leaf answers requests and queries in the order received. */
 public sealed interface Message {
     /** The oldest protocol version that this release speaks. */
     int MIN_PROTOCOL_VERSION = 1;
@@ -60,18 +61,26 @@ public sealed interface Message {
      * Asks for one score per row of {@code payload}.
      *
      * @param signatureId the signature that the payload is laid out by
+     * @param reusesRows whether the payload refers to rows in the leaf's cache, instead of holding every column
      * @param sentNanos the root's monotonic clock, from which the leaf estimates the time spent in queues
      * @param requiredBytes the size of the features that the model reads, or 0 in a resend, hedge or failover
      */
     record ScoreRequest(
             long requestId,
             SignatureId signatureId,
+            boolean reusesRows,
             long sentNanos,
             int timeoutMicros,
             int rowCount,
             int requiredBytes,
             Payload payload)
             implements Message {}
+
+    /** Asks which of a request's candidates the leaf has no cached row of, trimmed to {@code signatureId}. */
+    record CacheQuery(long requestId, SignatureId signatureId, Payload keyHashes) implements Message {}
+
+    /** The candidates of a cache query, or the rows of a score request, that the leaf's cache lacks. */
+    record MissingRows(long requestId, BitSet indexes) implements Message {}
 
     /** The scores of a request, with the version that computed them and that version's signature. */
     @SuppressWarnings("ArrayRecordComponent") // Boxed scores would cost an allocation per candidate.

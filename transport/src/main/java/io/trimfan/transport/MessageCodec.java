@@ -7,8 +7,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
+import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.Refusal;
 import io.trimfan.transport.Message.Rejection;
@@ -20,6 +22,7 @@ import io.trimfan.transport.Message.UnionDefinition;
 import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.Message.Withdrawal;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 
 /** Converts messages to and from frames. The request path is binary; the rare control messages are JSON. */
 public final class MessageCodec {
@@ -35,6 +38,8 @@ public final class MessageCodec {
     private static final int SIGNATURE_MISMATCH = 10;
     private static final int REJECTION = 11;
     private static final int PING = 12;
+    private static final int CACHE_QUERY = 13;
+    private static final int MISSING_ROWS = 14;
 
     private MessageCodec() {}
 
@@ -44,12 +49,17 @@ public final class MessageCodec {
         if (message instanceof ScoreRequest request) {
             header.writeLongLE(request.requestId());
             SignatureCodec.writeId(header, request.signatureId());
-            header.writeLongLE(request.sentNanos())
+            header.writeBoolean(request.reusesRows())
+                    .writeLongLE(request.sentNanos())
                     .writeIntLE(request.timeoutMicros())
                     .writeIntLE(request.rowCount())
                     .writeIntLE(request.requiredBytes());
-            Payload shared = request.payload();
-            return Frame.seal(SCORE_REQUEST, header, new Payload(shared.buffer().retainedSlice(), shared.checksum()));
+            return Frame.seal(SCORE_REQUEST, header, request.payload().retainView());
+        }
+        if (message instanceof CacheQuery query) {
+            header.writeLongLE(query.requestId());
+            SignatureCodec.writeId(header, query.signatureId());
+            return Frame.seal(CACHE_QUERY, header, query.keyHashes().retainView());
         }
         ByteBuf body = Frame.ALLOCATOR.directBuffer();
         int type = writeMessage(message, header, body);
@@ -73,7 +83,12 @@ public final class MessageCodec {
                 SignatureCodec.writeSignature(body, definition.signature());
                 yield UNION_DEFINITION;
             }
-            case ScoreRequest _ -> throw new IllegalArgumentException("a score request brings its own body");
+            case ScoreRequest _, CacheQuery _ -> throw new IllegalArgumentException("the message has its own body");
+            case MissingRows missing -> {
+                fields.writeLongLE(missing.requestId());
+                body.writeBytes(missing.indexes().toByteArray());
+                yield MISSING_ROWS;
+            }
             case ScoreReply reply -> {
                 fields.writeLongLE(reply.requestId());
                 SignatureCodec.writeId(fields, reply.signatureId());
@@ -117,6 +132,7 @@ public final class MessageCodec {
                     new ScoreRequest(
                             fields.readLongLE(),
                             SignatureCodec.readId(fields),
+                            fields.readBoolean(),
                             fields.readLongLE(),
                             fields.readIntLE(),
                             fields.readIntLE(),
@@ -132,6 +148,8 @@ public final class MessageCodec {
                 case SIGNATURE_MISMATCH ->
                     new SignatureMismatch(fields.readLongLE(), SignatureCodec.readSignature(body));
                 case REJECTION -> new Rejection(fields.readLongLE(), RejectionReason.valueOf(readString(body)));
+                case CACHE_QUERY -> new CacheQuery(fields.readLongLE(), SignatureCodec.readId(fields), frame.body());
+                case MISSING_ROWS -> new MissingRows(fields.readLongLE(), BitSet.valueOf(body.nioBuffer()));
                 case PING -> new Ping(fields.readLongLE());
                 default -> throw new ProtocolException("message type %d is unknown", frame.getType());
             };

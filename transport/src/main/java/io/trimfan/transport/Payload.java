@@ -2,6 +2,8 @@ package io.trimfan.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -20,13 +22,21 @@ public record Payload(ByteBuf buffer, int checksum) {
 
     /** Returns a pooled off-heap payload of {@code size} bytes, which {@code writer} fills. */
     public static Payload create(int size, Consumer<MemorySegment> writer) {
-        ByteBuf buffer = Frame.ALLOCATOR.directBuffer(size, size).writerIndex(size);
+        ByteBuf buffer = Frame.ALLOCATOR.directBuffer(checkSize(size), size).writerIndex(size);
         try {
             writer.accept(MemorySegment.ofBuffer(buffer.nioBuffer()));
             return of(buffer.retain());
         } finally {
             buffer.release();
         }
+    }
+
+    public static int checkSize(long size) {
+        if (size > Frame.MAX_BODY_LENGTH) {
+            throw new TrimfanException(
+                    Code.TOO_LARGE, "a payload of %d bytes exceeds the limit of %d", size, Frame.MAX_BODY_LENGTH);
+        }
+        return (int) size;
     }
 
     public int getSize() {
@@ -36,6 +46,11 @@ public record Payload(ByteBuf buffer, int checksum) {
     /** Returns a view that is valid until the buffer is released. */
     public MemorySegment asSegment() {
         return MemorySegment.ofBuffer(buffer.nioBuffer());
+    }
+
+    /** Returns a payload with the same memory, which must be released separately. */
+    Payload retainView() {
+        return new Payload(buffer.retainedSlice(), checksum);
     }
 
     public void release() {

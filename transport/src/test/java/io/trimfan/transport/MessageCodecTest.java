@@ -14,8 +14,10 @@ import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
+import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.Refusal;
 import io.trimfan.transport.Message.Rejection;
@@ -26,6 +28,7 @@ import io.trimfan.transport.Message.SignatureMismatch;
 import io.trimfan.transport.Message.UnionDefinition;
 import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.Message.Withdrawal;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -124,10 +127,13 @@ class MessageCodecTest {
                                 List.of())),
                 new Announcement("click", "7", SIGNATURE),
                 new Withdrawal(),
+                new CacheQuery(random.nextLong(), SIGNATURE.getId(), payload),
+                new MissingRows(random.nextLong(), BitSet.valueOf(content)),
                 new UnionDefinition(SIGNATURE),
                 new ScoreRequest(
                         random.nextLong(),
                         SIGNATURE.getId(),
+                        random.nextBoolean(),
                         random.nextLong(),
                         random.nextInt(),
                         random.nextInt(),

@@ -26,9 +26,16 @@ public final class LeafCommand implements Callable<Integer> {
             description = "The port of /metrics and /health/ready. Default: any free port.")
     private int adminPort;
 
+    @Option(
+            names = "--row-cache-megabytes",
+            paramLabel = "N",
+            description = "The limit of the off-heap cache for row reuse, from 1 to 4096. Default: 256.")
+    private int rowCacheMegabytes = 256;
+
     @Override
     public Integer call() throws InterruptedException {
-        LeafServer server = new LeafServer(new LeafOptions(nodeFlags.toOptions(), partition, adminPort));
+        LeafServer server =
+                new LeafServer(new LeafOptions(nodeFlags.toOptions(), partition, adminPort, rowCacheMegabytes));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.start();
         Thread.currentThread().join();

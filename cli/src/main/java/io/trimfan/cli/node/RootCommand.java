@@ -3,6 +3,7 @@ package io.trimfan.cli.node;
 import io.trimfan.cli.node.NodeFlags.Switch;
 import io.trimfan.root.RootOptions;
 import io.trimfan.root.RootServer;
+import io.trimfan.root.engine.RowReuse;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +32,13 @@ public final class RootCommand implements Callable<Integer> {
     private Switch trimming = Switch.ON;
 
     @Option(
+            names = "--row-reuse",
+            paramLabel = "on|off|auto",
+            description =
+                    "Send a leaf only the rows that it has not cached. Default: auto, for leaves on other machines.")
+    private RowReuse rowReuse = RowReuse.AUTO;
+
+    @Option(
             names = "--congestion-control",
             paramLabel = "NAME",
             description = "The TCP algorithm of leaf connections on Linux, or 'system'. Default: reno.")
@@ -43,6 +51,7 @@ public final class RootCommand implements Callable<Integer> {
                 featureStore,
                 cacheMegabytes,
                 trimming == Switch.ON,
+                rowReuse,
                 congestionControl.equals("system") ? null : congestionControl));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.start();

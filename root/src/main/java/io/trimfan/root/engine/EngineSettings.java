@@ -12,7 +12,8 @@ import io.trimfan.node.Credentials;
  * @param trimming false sends every feature to every leaf, to measure what trimming saves
  * @param seed determines request IDs and the random part of replica choice
  */
-public record EngineSettings(String rootId, Credentials credentials, long cacheBytes, boolean trimming, long seed) {
+public record EngineSettings(
+        String rootId, Credentials credentials, long cacheBytes, boolean trimming, RowReuse rowReuse, long seed) {
     /** Returns the number that ends the root's ID, as in a StatefulSet's pod names, or else a hash of the ID. */
     int getRootOrdinal() {
         String digits = rootId.substring(

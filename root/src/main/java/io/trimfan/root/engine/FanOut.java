@@ -7,7 +7,7 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.metrics.AttemptKind;
-import io.trimfan.root.metrics.RootMetrics;
+import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.PartitionResult;
@@ -51,12 +51,15 @@ final class FanOut {
     private final Lane lane;
     private final Input input;
     private final Listener listener;
-    private final FrameSender sender;
+    private final PayloadFactory payloads;
     private final List<PartitionCall> calls = new ArrayList<>();
     private Scheduler.@Nullable ScheduledTask timer;
     private int pendingCount;
     private int unresponsiveCount;
+    private long firstSendNanos;
     private long lastSendNanos;
+    private long sentBytes;
+    private long requiredBytes;
     private boolean finished;
 
     FanOut(EngineContext context, Lane lane, Input input, Listener listener) {
@@ -64,7 +67,7 @@ final class FanOut {
         this.lane = lane;
         this.input = input;
         this.listener = listener;
-        sender = new FrameSender(context, lane, input);
+        payloads = new PayloadFactory(lane, input.snapshot);
     }
 
     void start(List<PartitionTarget> targets) {
@@ -72,16 +75,22 @@ final class FanOut {
         lastSendNanos = startNanos;
         pendingCount = targets.size();
         for (PartitionTarget target : targets) {
-            calls.add(new PartitionCall(this, sender, target, lane.connections().getReplicaSet(target.partition())));
+            calls.add(new PartitionCall(this, target, lane.connections().getReplicaSet(target.partition())));
         }
         if (input.responseDueNanos - startNanos <= 0) {
             finish();
             return;
         }
-        sendFirstAttempts(startNanos);
+        try {
+            sendFirstAttempts(startNanos);
+        } finally {
+            // The lane's next request gets the same memory, while it is still in the CPU cache.
+            payloads.releaseLatestPayload();
+        }
         if (!finished) {
             lastSendNanos = getNanoTime();
-            sender.recordStages(startNanos, lastSendNanos);
+            context.metrics().recordStage(Stage.FIRST_SEND, firstSendNanos - startNanos);
+            context.metrics().recordStage(Stage.LAST_SEND, lastSendNanos - startNanos);
             scheduleCheck(FIRST_CHECK_DELAY_NANOS);
             reportProgress();
         }
@@ -102,7 +111,7 @@ final class FanOut {
                         .add(() -> call.sendAttempt(connection, AttemptKind.FIRST));
             }
         }
-        sender.sharePayloads(() -> sendsBySignature.values().forEach(sends -> sends.forEach(Runnable::run)));
+        sendsBySignature.values().forEach(sends -> sends.forEach(Runnable::run));
     }
 
     /**
@@ -118,6 +127,14 @@ final class FanOut {
         return !finished;
     }
 
+    void recordFrame(long sentNanos, int frameLength, int requiredByteCount) {
+        if (sentBytes == 0) {
+            firstSendNanos = sentNanos;
+        }
+        sentBytes += frameLength;
+        requiredBytes += requiredByteCount;
+    }
+
     void onCallCompleted() {
         pendingCount--;
         reportProgress();
@@ -127,16 +144,20 @@ final class FanOut {
         return finished;
     }
 
-    long getTimeoutNanos() {
-        return input.timeoutNanos;
+    Input getInput() {
+        return input;
+    }
+
+    PayloadFactory getPayloads() {
+        return payloads;
     }
 
     long getNanoTime() {
         return lane.scheduler().getNanoTime();
     }
 
-    RootMetrics getMetrics() {
-        return context.metrics();
+    EngineContext getContext() {
+        return context;
     }
 
     private void reportProgress() {
@@ -184,7 +205,9 @@ final class FanOut {
 
     private void stop() {
         finished = true;
-        sender.recordBytes(calls.size());
+        payloads.releasePayloads();
+        context.metrics().recordStage(Stage.PROJECTION, payloads.getBuildNanos());
+        context.metrics().recordBytes(sentBytes, requiredBytes, payloads.measureStoredBytes() * calls.size());
         if (timer != null) {
             timer.cancel();
         }

@@ -1,5 +1,6 @@
 package io.trimfan.root.engine;
 
+import io.trimfan.core.reuse.ReuseEncoder;
 import io.trimfan.core.snapshot.Projector;
 import io.trimfan.root.replica.ConnectionPool;
 import io.trimfan.transport.Scheduler;
@@ -16,5 +17,6 @@ record Lane(
         Scheduler scheduler,
         ConnectionPool connections,
         Projector projector,
+        ReuseEncoder reuseEncoder,
         RandomGenerator random,
         AtomicInteger requestCount) {}

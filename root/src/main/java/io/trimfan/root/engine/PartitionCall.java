@@ -3,6 +3,8 @@ package io.trimfan.root.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.replica.AttemptListener;
@@ -13,6 +15,7 @@ import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.transport.Message.ScoreReply;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +33,7 @@ final class PartitionCall {
     private static final int FAILOVER_DIVISOR = 2;
 
     private final FanOut fanOut;
-    private final FrameSender sender;
+
     private final PartitionTarget target;
     private final ReplicaSet replicas;
     private final List<Attempt> attempts = new ArrayList<>(2);
@@ -38,9 +41,9 @@ final class PartitionCall {
     private @Nullable Reason failureReason;
     private int resendCount;
 
-    PartitionCall(FanOut fanOut, FrameSender sender, PartitionTarget target, ReplicaSet replicas) {
+    PartitionCall(FanOut fanOut, PartitionTarget target, ReplicaSet replicas) {
         this.fanOut = fanOut;
-        this.sender = sender;
+
         this.target = target;
         this.replicas = replicas;
     }
@@ -78,10 +81,9 @@ final class PartitionCall {
         if (latest == null || isDone()) {
             return;
         }
-        long timeoutNanos = fanOut.getTimeoutNanos();
+        long timeoutNanos = fanOut.getInput().timeoutNanos();
         long hedgeDelayNanos = Math.min(latest.connection.getHedgeDelayNanos(), timeoutNanos / LATE_DIVISOR);
-        SentFrame frame = requireNonNull(latest.frame);
-        if (checkNanos - frame.sentNanos() < hedgeDelayNanos) {
+        if (checkNanos - latest.startNanos < hedgeDelayNanos) {
             return;
         }
         latest.connection.eject(checkNanos);
@@ -92,9 +94,9 @@ final class PartitionCall {
         if (other == null) {
             return;
         }
-        if (other.tryWithdrawHedgeBudget(frame.requiredBytes(), presumedFailed)) {
+        if (other.tryWithdrawHedgeBudget(latest.transfer.getContent().requiredBytes(), presumedFailed)) {
             sendAttempt(other, AttemptKind.HEDGE);
-        } else if (checkNanos - frame.sentNanos() >= timeoutNanos / FAILOVER_DIVISOR && !other.isEjected()) {
+        } else if (checkNanos - latest.startNanos >= timeoutNanos / FAILOVER_DIVISOR && !other.isEjected()) {
             // Bounded all the same: the ejected replica gets no new requests, and overload ejects both.
             sendAttempt(other, AttemptKind.FAILOVER);
         }
@@ -104,13 +106,9 @@ final class PartitionCall {
         if (!fanOut.prepareSend()) {
             return;
         }
-        Attempt attempt = new Attempt(connection);
-        attempt.frame = sender.sendFrame(connection, kind, signature, untrimmed, attempt);
-        if (attempt.frame == null) {
-            failIfIdle(Reason.PAYLOAD_TOO_LARGE);
-        } else {
-            attempts.add(attempt);
-        }
+        Attempt attempt = new Attempt(connection, kind, signature);
+        attempts.add(attempt);
+        attempt.start(untrimmed);
     }
 
     private boolean isEligible(LeafConnection connection) {
@@ -146,22 +144,53 @@ final class PartitionCall {
 
     private final class Attempt implements AttemptListener {
         private final LeafConnection connection;
-        private @Nullable SentFrame frame;
+        private final Transfer transfer;
+        private final long startNanos = fanOut.getNanoTime();
         private boolean pending = true;
 
-        Attempt(LeafConnection connection) {
+        Attempt(LeafConnection connection, AttemptKind kind, Signature signature) {
             this.connection = connection;
+            transfer = new Transfer(fanOut, connection, kind, signature, this);
+        }
+
+        void start(boolean untrimmed) {
+            runTransferStep(() -> transfer.start(untrimmed));
+        }
+
+        private void runTransferStep(Runnable step) {
+            try {
+                step.run();
+            } catch (TrimfanException e) {
+                if (e.getCode() != Code.TOO_LARGE) {
+                    throw e;
+                }
+                pending = false;
+                failIfIdle(Reason.PAYLOAD_TOO_LARGE);
+            }
+        }
+
+        @Override
+        public long getStartNanos() {
+            return startNanos;
+        }
+
+        @Override
+        public void onMissingRows(BitSet indexes) {
+            if (!isDone()) {
+                runTransferStep(() -> transfer.sendMissingRows(indexes));
+            }
         }
 
         @Override
         public void onReply(ScoreReply reply, Signature modelSignature) {
             pending = false;
             if (!isDone()) {
-                SentFrame sentFrame = requireNonNull(frame);
-                result = sentFrame.createResult(target.partition(), connection.getLeafId(), reply, modelSignature);
-                fanOut.getMetrics()
+                result = transfer.getContent()
+                        .createResult(target.partition(), connection.getLeafId(), reply, modelSignature);
+                fanOut.getContext()
+                        .metrics()
                         .getVersionMetrics(reply.model(), reply.version())
-                        .recordResult(result, fanOut.getNanoTime() - sentFrame.sentNanos());
+                        .recordResult(result, fanOut.getNanoTime() - startNanos);
                 fanOut.onCallCompleted();
             }
         }

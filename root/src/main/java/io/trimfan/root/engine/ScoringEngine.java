@@ -6,6 +6,7 @@ import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.reuse.ReuseEncoder;
 import io.trimfan.core.snapshot.Projector;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowSource;
@@ -68,7 +69,13 @@ public final class ScoringEngine implements ScoringService {
                     settings.credentials(),
                     runtimes.size());
             ConnectionPool connections = new ConnectionPool(laneContext, settings.getRootOrdinal(), lanes.size());
-            lanes.add(new Lane(runtime.scheduler(), connections, new Projector(), random, new AtomicInteger()));
+            lanes.add(new Lane(
+                    runtime.scheduler(),
+                    connections,
+                    new Projector(),
+                    new ReuseEncoder(),
+                    random,
+                    new AtomicInteger()));
             connections.start();
         }
     }

@@ -22,6 +22,7 @@ final class ScoringRequest implements FanOut.Listener {
     private static final int MARGIN_DIVISOR = 8;
 
     private static final long MAX_MARGIN_NANOS = MILLISECONDS.toNanos(250);
+    private static final int MAX_RESTART_COUNT = 3;
 
     private final EngineContext context;
     private final Lane lane;
@@ -33,7 +34,7 @@ final class ScoringRequest implements FanOut.Listener {
     private List<PartitionTarget> targets = List.of();
     private long requestId;
     private long fetchNanos;
-    private boolean restarted;
+    private int restartCount;
     private boolean permitReleased;
 
     ScoringRequest(EngineContext context, Lane lane, ScoreQuery query, Permit permit) {
@@ -89,10 +90,10 @@ final class ScoringRequest implements FanOut.Listener {
 
     @Override
     public boolean tryRestart() {
-        if (restarted || responseDueNanos - getNanoTime() < timeoutNanos / 2) {
+        if (restartCount == MAX_RESTART_COUNT || responseDueNanos - getNanoTime() < timeoutNanos / 4) {
             return false;
         }
-        restarted = true;
+        restartCount++;
         lane.scheduler().execute(() -> runStep(this::fetchSnapshot));
         return true;
     }

@@ -40,10 +40,14 @@ public final class VersionMetrics {
                 RootMetrics.createCounters(registry, "trimfan.root.unscored.candidates", tags, UnscoredReason.class);
     }
 
-    public void recordAttempt(AttemptKind kind, int frameLength, int requiredByteCount) {
+    public void recordFrame(int frameLength, int requiredByteCount) {
         sentBytes.increment(frameLength);
+        requiredBytes.increment(requiredByteCount);
+    }
+
+    public void recordAttempt(AttemptKind kind) {
         switch (kind) {
-            case FIRST -> requiredBytes.increment(requiredByteCount);
+            case FIRST -> {}
             case RESEND -> resends.increment();
             case HEDGE -> hedges.increment();
             case FAILOVER -> failovers.increment();

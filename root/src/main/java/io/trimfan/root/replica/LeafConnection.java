@@ -13,8 +13,10 @@ import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
+import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.Refusal;
 import io.trimfan.transport.Message.Rejection;
@@ -42,14 +44,16 @@ public final class LeafConnection implements LinkListener {
     static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     private static final int MAX_PENDING_REQUEST_COUNT = 1024;
+    /** The row count of a cache query, which no score reply can match. */
+    private static final int NO_SCORES = -1;
 
-    private record PendingRequest(
-            long requestId, Signature signature, int rowCount, long sentNanos, AttemptListener listener) {}
+    private record PendingRequest(long requestId, Signature signature, int rowCount, AttemptListener listener) {}
 
     private final LaneContext context;
     private final LeafIdentity identity;
     private final HedgeBudget hedgeBudget;
     private final Consumer<@Nullable Throwable> closeListener;
+    private final ReuseBudget reuseBudget = new ReuseBudget();
     private final ReplicaHealth health = new ReplicaHealth();
     private final Deque<PendingRequest> pendingRequests = new ArrayDeque<>();
     private @Nullable Link link;
@@ -92,11 +96,23 @@ public final class LeafConnection implements LinkListener {
 
     /** Returns the number of bytes sent. */
     public int sendRequest(ScoreRequest request, Signature payloadSignature, AttemptListener listener) {
-        startWaiting(request.sentNanos());
-        pendingRequests.addLast(new PendingRequest(
-                request.requestId(), payloadSignature, request.rowCount(), request.sentNanos(), listener));
         hedgeBudget.recordFirstAttempt(request.requiredBytes());
-        return requireNonNull(link).send(request);
+        return sendAndWait(
+                request, new PendingRequest(request.requestId(), payloadSignature, request.rowCount(), listener));
+    }
+
+    /** Returns the number of bytes sent. */
+    public int sendQuery(CacheQuery query, Signature signature, AttemptListener listener) {
+        return sendAndWait(query, new PendingRequest(query.requestId(), signature, NO_SCORES, listener));
+    }
+
+    public ReuseBudget getReuseBudget() {
+        return reuseBudget;
+    }
+
+    /** Whether the leaf is on this machine, so that bytes cost no network bandwidth. */
+    public boolean isLocal() {
+        return requireNonNull(link).isLocal();
     }
 
     public long getHedgeDelayNanos() {
@@ -202,6 +218,8 @@ public final class LeafConnection implements LinkListener {
         }
         switch (message) {
             case ScoreReply reply -> handleReply(reply);
+            case MissingRows missing ->
+                removeRequest(missing.requestId()).listener.onMissingRows(missing.indexes());
             case SignatureMismatch mismatch -> {
                 context.metrics().recordSignatureMismatch();
                 latestSignature = mismatch.requiredSignature();
@@ -247,6 +265,12 @@ public final class LeafConnection implements LinkListener {
         }
     }
 
+    private int sendAndWait(Message message, PendingRequest request) {
+        startWaiting(context.scheduler().getNanoTime());
+        pendingRequests.addLast(request);
+        return requireNonNull(link).send(message);
+    }
+
     private void replaceAnnouncement(@Nullable Announcement replacement) {
         latestSignature = replacement == null ? null : replacement.signature();
         context.view().replaceSignature(announcement == null ? null : announcement.signature(), latestSignature);
@@ -282,7 +306,7 @@ public final class LeafConnection implements LinkListener {
                     reply.scores().length, reply.signatureId(), request.rowCount, expected);
         }
         pendingRequests.removeFirst();
-        health.recordReply(lastActivityNanos - request.sentNanos);
+        health.recordReply(lastActivityNanos - request.listener.getStartNanos());
         request.listener.onReply(reply, expected);
     }
 

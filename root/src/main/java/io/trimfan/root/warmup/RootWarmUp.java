@@ -13,6 +13,7 @@ import io.trimfan.node.Metrics;
 import io.trimfan.root.api.ApiWarmUp;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.LaneRuntime;
+import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.transport.Message.Announcement;
@@ -48,7 +49,13 @@ public final class RootWarmUp {
             RowSource store = (scope, ids) -> CompletableFuture.<@Nullable Row[]>supplyAsync(
                     () -> data.findRows(scope, ids), runtimes.getLast().scheduler());
             ScoringEngine engine = new ScoringEngine(
-                    new EngineSettings(NAME, Credentials.NONE, CACHE_BYTES, settings.trimming(), 0),
+                    new EngineSettings(
+                            NAME,
+                            Credentials.NONE,
+                            CACHE_BYTES,
+                            settings.trimming(),
+                            settings.rowReuse() == RowReuse.OFF ? RowReuse.OFF : RowReuse.ON,
+                            0),
                     runtimes,
                     store,
                     () -> true,

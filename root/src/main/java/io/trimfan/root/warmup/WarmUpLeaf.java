@@ -6,10 +6,13 @@ import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.Hello;
+import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.ScoreReply;
 import io.trimfan.transport.Message.ScoreRequest;
 import io.trimfan.transport.Message.Welcome;
+import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,9 @@ final class WarmUpLeaf implements LinkListener {
                         RootWarmUp.NAME,
                         request.signatureId(),
                         new float[request.rowCount()]));
+            case CacheQuery query ->
+                root.send(new MissingRows(
+                        query.requestId(), BitSet.valueOf(new long[] {query.requestId() & 0x5555_5555L})));
             default -> root.send(message);
         }
     }

@@ -41,7 +41,10 @@ final class CheckedRequest {
         expectedPartitions = state.topology().partitions();
 
         // The highest ID is not in the store.
-        long[] candidateIds = random.longs(random.nextInt(1, 12), 0, SimulatedStore.ENTITY_COUNT + 1)
+        long[] candidateIds = random.longs(
+                        cluster.hasLargeRequests && random.nextInt(3) == 0 ? 32 : random.nextInt(1, 12),
+                        0,
+                        SimulatedStore.ENTITY_COUNT + 1)
                 .toArray();
         RandomValues values = new RandomValues(random.nextLong(), 0);
         InlineFeatures.Builder inline = new InlineFeatures.Builder(candidateIds.length);

@@ -2,7 +2,10 @@ package io.trimfan.systemtest.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.reuse.TrimmedRowCache;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.leaf.ModelVersion;
@@ -15,12 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** One fault at a time, with its exact expected outcome. Every response is also checked against the reference. */
 @ExtendWith(QuietLogs.class)
 class FaultScenarioTest {
+    @AutoClose
     private final SimulatedCluster cluster = new SimulatedCluster(1, 2);
 
     @Test
@@ -189,10 +194,38 @@ class FaultScenarioTest {
         assertThat(cluster.sumRootCounters("trimfan.root.hedges")).isPositive();
         assertThat(cluster.leaves.values())
                 .extracting(SimulatedCluster.Leaf::meters)
-                .allSatisfy(meters -> assertThat(
-                                meters.counter("trimfan.leaf.received.bytes").count())
-                        .isLessThanOrEqualTo(1.1
-                                * meters.counter("trimfan.leaf.required.bytes").count()));
+                .allSatisfy(meters -> assertThat(computeByteRatio(meters)).isLessThanOrEqualTo(1.1));
+    }
+
+    @Test
+    void reusedRowsFollowUpdatesAndEvictions() {
+        assertThat(measureByteRatioWithUpdates(64 << 10)).isLessThan(0.7);
+    }
+
+    @Test
+    void byteBoundHoldsWhenRowCacheIsTooSmall() {
+        assertThat(measureByteRatioWithUpdates(TrimmedRowCache.MIN_CAPACITY)).isLessThanOrEqualTo(1.1);
+    }
+
+    private double measureByteRatioWithUpdates(long rowCacheBytes) {
+        cluster.rowCacheBytes = rowCacheBytes;
+        cluster.getLeafProcess("p2-0").crash();
+        cluster.startLeaf("p2-0");
+        Feature image = cluster.registry.getState().catalog().findFeature("image");
+        cluster.registry.startCanary("share", cluster.registry.publishVersion("share", List.of(image)), 100);
+        for (int round = 0; round < 10; round++) {
+            cluster.store.backfillGroup(cluster.registry.getState().catalog().findGroup(image.scope(), image.group()));
+            cluster.restartRoot(round % 2);
+            assertThat(cluster.runTraffic(1000)).allMatch(CheckedRequest::isComplete);
+        }
+        MeterRegistry meters = cluster.leaves.get("p2-0").meters();
+        assertThat(meters.counter("trimfan.leaf.reused.rows").count()).isPositive();
+        return computeByteRatio(meters);
+    }
+
+    private static double computeByteRatio(MeterRegistry meters) {
+        return meters.counter("trimfan.leaf.received.bytes").count()
+                / meters.counter("trimfan.leaf.required.bytes").count();
     }
 
     @Test

@@ -57,7 +57,15 @@ class RandomScheduleTest {
     @CanIgnoreReturnValue
     private static List<ScoreResult> runSchedule(long seed) {
         FaultLevel level = FaultLevel.values()[Math.floorMod(seed, 3)];
-        SimulatedCluster cluster = new SimulatedCluster(seed, seed % 10 == 0 ? 5 : 2);
+        try (SimulatedCluster cluster = new SimulatedCluster(seed, seed % 10 == 0 ? 5 : 2)) {
+            runFaults(cluster, level);
+            repairFaults(cluster);
+            checkRollback(cluster);
+            return cluster.results;
+        }
+    }
+
+    private static void runFaults(SimulatedCluster cluster, FaultLevel level) {
         for (int step = 0; step < STEP_COUNT; step++) {
             cluster.events.scheduleAfterMillis(cluster.random.nextInt(200), () -> changeDeployment(cluster));
             FeatureGroup group =
@@ -81,9 +89,6 @@ class RandomScheduleTest {
         if (level == FaultLevel.NONE) {
             assertThat(cluster.sumRootCounters("trimfan.root.rejections")).isZero();
         }
-        repairFaults(cluster);
-        checkRollback(cluster);
-        return cluster.results;
     }
 
     private static void changeDeployment(SimulatedCluster cluster) {
@@ -155,7 +160,8 @@ class RandomScheduleTest {
         cluster.registry.rollBack("click", null);
         assertThat(cluster.runTraffic(SimulatedRegistry.MAX_WATCH_DELAY_MILLIS)).allMatch(CheckedRequest::isComplete);
 
-        // A window this short cannot average out a saved-up hedge, so it has no stragglers to hedge.
+        // A window this short cannot average out a saved-up hedge or trial of row reuse, so it gives cause for neither.
+        cluster.hasLargeRequests = false;
         cluster.forEachProcess(process -> process.hasStragglers = false);
         double sentBytes = -cluster.sumRootCounters("trimfan.root.sent.bytes");
         double requiredBytes = -cluster.sumRootCounters("trimfan.root.required.bytes");

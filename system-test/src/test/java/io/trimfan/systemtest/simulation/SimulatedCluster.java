@@ -11,14 +11,17 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.reuse.TrimmedRowCache;
 import io.trimfan.leaf.LeafMetrics;
 import io.trimfan.leaf.LeafSession;
 import io.trimfan.leaf.LoadedModel;
 import io.trimfan.leaf.ModelManager;
 import io.trimfan.leaf.ModelVersion;
+import io.trimfan.leaf.RowAssembler;
 import io.trimfan.node.Credentials;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.LaneRuntime;
+import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
@@ -37,13 +40,18 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** The production root and leaf state machines, on a simulated clock, network, registry and store. */
-final class SimulatedCluster {
+final class SimulatedCluster implements AutoCloseable {
     static final List<String> MODELS = List.of("click", "share");
     static final int MAX_LOAD_MILLIS = 150;
 
     record Root(SimulatedProcess process, ScoringEngine engine) {}
 
-    record Leaf(SimulatedProcess process, ModelManager models, LeafMetrics metrics, MeterRegistry meters) {}
+    record Leaf(
+            SimulatedProcess process,
+            ModelManager models,
+            RowAssembler rows,
+            LeafMetrics metrics,
+            MeterRegistry meters) {}
 
     final EventQueue events = new EventQueue();
     final RandomGenerator random;
@@ -56,7 +64,12 @@ final class SimulatedCluster {
     final List<ScoreResult> results = new ArrayList<>();
     /** Applies to roots started from now on. */
     boolean trimming = true;
+    /** Applies to leaves started from now on. The minimum holds less than one request, so rows are evicted at every step. */
+    long rowCacheBytes = TrimmedRowCache.MIN_CAPACITY;
+    /** Whether a third of the requests have enough candidates for row reuse. */
+    boolean hasLargeRequests = true;
 
+    private final List<RowAssembler> rowCaches = new ArrayList<>();
     private final MeterRegistry rootMeters = new SimpleMeterRegistry();
 
     SimulatedCluster(long seed, int replicaCount) {
@@ -90,7 +103,10 @@ final class SimulatedCluster {
                 process,
                 name -> loadModel(process, name));
         MeterRegistry meters = new SimpleMeterRegistry();
-        leaves.put(address, new Leaf(process, models, new LeafMetrics(meters), meters));
+
+        RowAssembler rows = new RowAssembler(rowCacheBytes, meters);
+        rowCaches.add(rows);
+        leaves.put(address, new Leaf(process, models, rows, new LeafMetrics(meters), meters));
         registry.watchState(
                 process,
                 state -> models.updateDesiredState(DesiredState.of(state.topology(), state.deployments(), partition)));
@@ -161,6 +177,11 @@ final class SimulatedCluster {
                 .sum();
     }
 
+    @Override
+    public void close() {
+        rowCaches.forEach(RowAssembler::close);
+    }
+
     private Root createRoot(String rootId) {
         SimulatedProcess process = new SimulatedProcess(rootId, events, random);
         LaneRuntime runtime = new LaneRuntime(process, (address, listener) -> {
@@ -174,11 +195,12 @@ final class SimulatedCluster {
                         process,
                         listener,
                         leaf.process,
-                        new LeafSession(leaf.models, Credentials.NONE, leaf.metrics));
+                        new LeafSession(leaf.models, leaf.rows, Credentials.NONE, leaf.metrics));
             }
         });
 
-        EngineSettings settings = new EngineSettings(rootId, Credentials.NONE, 1 << 20, trimming, random.nextLong());
+        EngineSettings settings =
+                new EngineSettings(rootId, Credentials.NONE, 1 << 20, trimming, RowReuse.AUTO, random.nextLong());
         ScoringEngine engine = new ScoringEngine(
                 settings, List.of(runtime, runtime), store, () -> process.registryReachable, rootMeters);
         registry.watchState(process, engine::updateClusterState);

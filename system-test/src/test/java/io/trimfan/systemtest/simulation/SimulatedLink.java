@@ -72,6 +72,11 @@ final class SimulatedLink implements Link {
     }
 
     @Override
+    public boolean isLocal() {
+        return false;
+    }
+
+    @Override
     public Scheduler getScheduler() {
         return process;
     }

@@ -44,6 +44,7 @@ final class SimulatedRegistry {
             Feature.of("like_count", Scope.CANDIDATE, ValueType.INT32),
             Feature.of("view_count", Scope.CANDIDATE, ValueType.INT32),
             Feature.of("ctr", Scope.CANDIDATE, ValueType.FLOAT16).asNullable(),
+            Feature.of("image", Scope.CANDIDATE, ValueType.INT64).withDimension(56),
             Feature.of("tag_ids", Scope.CANDIDATE, ValueType.INT64).asList(),
             Feature.of("affinity", Scope.PAIR, ValueType.FLOAT16)));
 

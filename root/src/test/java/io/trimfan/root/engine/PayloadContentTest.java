@@ -10,7 +10,7 @@ import io.trimfan.transport.Message.ScoreReply;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class SentFrameTest {
+class PayloadContentTest {
     @Test
     void absentAndOverflowedCandidatesAreBothListed() {
         Unscored first = new Unscored(0, UnscoredReason.ENTITY_NOT_FOUND, "ctr");
@@ -20,7 +20,7 @@ class SentFrameTest {
                 new ScoreReply(1, "click", "7", signature.getId(), new float[] {1, Float.NEGATIVE_INFINITY, 2});
 
         PartitionResult result =
-                new SentFrame(0, 0, List.of(first, fourth)).createResult("p0", "p0-0", reply, signature);
+                new PayloadContent(3, 0, List.of(first, fourth)).createResult("p0", "p0-0", reply, signature);
 
         assertThat(result.scores()).isEqualTo(new float[] {Float.NaN, 1, Float.NaN, Float.NaN, 2});
         assertThat(result.unscored())

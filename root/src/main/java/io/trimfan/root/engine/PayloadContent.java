@@ -10,11 +10,11 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * What a root must remember about a frame to interpret its reply.
+ * What one signature needs of a snapshot, which a root must remember to interpret the reply.
  *
  * @param unscored the candidates that the payload leaves out, in ascending order
  */
-record SentFrame(long sentNanos, int requiredBytes, List<Unscored> unscored) {
+record PayloadContent(int rowCount, int requiredBytes, List<Unscored> unscored) {
     PartitionResult createResult(String partition, String leafId, ScoreReply reply, Signature signature) {
         boolean finite = isEveryScoreFinite(reply.scores());
         float[] scores = expandScores(reply.scores());

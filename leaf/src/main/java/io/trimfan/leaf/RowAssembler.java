@@ -1,0 +1,51 @@
+package io.trimfan.leaf;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.reuse.ReuseDecoder;
+import io.trimfan.core.reuse.TrimmedRowCache;
+import io.trimfan.transport.Message.CacheQuery;
+import io.trimfan.transport.Message.MissingRows;
+import java.lang.foreign.MemorySegment;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The leaf's side of row reuse: one cache for all roots, and a decoder for each serving thread. Thread-safe. */
+public final class RowAssembler implements AutoCloseable {
+    private final TrimmedRowCache cache;
+    private final Map<Thread, ReuseDecoder> decoders = new ConcurrentHashMap<>();
+    private final Counter reusedRows;
+    private final Counter incompleteFrames;
+
+    public RowAssembler(long cacheBytes, MeterRegistry registry) {
+        cache = new TrimmedRowCache(cacheBytes);
+        reusedRows = registry.counter("trimfan.leaf.reused.rows");
+        incompleteFrames = registry.counter("trimfan.leaf.rejections", "reason", "ROW_NOT_CACHED");
+        registry.gauge("trimfan.leaf.row.cache.bytes", cache, rows ->
+                (double) rows.getStatistics().committedBytes());
+    }
+
+    MissingRows answerQuery(CacheQuery query) {
+        return new MissingRows(
+                query.requestId(),
+                cache.findMissingRows(query.signatureId(), query.keyHashes().asSegment()));
+    }
+
+    /** Turns a reuse payload into columns, which are valid until this thread's next call. */
+    ReuseDecoder.Result assembleColumns(Signature signature, MemorySegment payload, int rowCount) {
+        ReuseDecoder decoder = decoders.computeIfAbsent(Thread.currentThread(), _ -> new ReuseDecoder(cache));
+        ReuseDecoder.Result result = decoder.decodePayload(signature, payload, rowCount);
+        if (result instanceof ReuseDecoder.Assembled assembled) {
+            reusedRows.increment(assembled.reusedRowCount());
+        } else {
+            incompleteFrames.increment();
+        }
+        return result;
+    }
+
+    @Override
+    public void close() {
+        cache.close();
+    }
+}
