@@ -16,8 +16,8 @@ import io.trimfan.core.row.PackedRows;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Joins one signature's plain columns and trimmed rows into its plain payload. Not thread-safe. */
 final class PayloadAssembler {
@@ -45,10 +45,11 @@ final class PayloadAssembler {
                 .count();
         runs.add(plainColumns.selectColumns(0, firstPairIndex));
         for (GroupLayout layout : layouts) {
-            BitSet allFeatures = new BitSet();
-            allFeatures.set(0, layout.getFeatures().size());
-            transposers.add(new GroupTransposer(layout, allFeatures));
-            runs.add(ColumnRun.of(transposers.getLast(), allFeatures.stream().toArray()));
+
+            transposers.add(GroupTransposer.of(layout));
+            runs.add(ColumnRun.of(
+                    transposers.getLast(),
+                    IntStream.range(0, layout.getFeatures().size()).toArray()));
         }
         runs.add(plainColumns.selectColumns(firstPairIndex, plainFeatures.size()));
     }

@@ -47,6 +47,13 @@ public final class GroupTransposer implements ColumnSource {
         addVariableSizeColumns(featureIndexes);
     }
 
+    /** Returns a transposer of every feature. */
+    public static GroupTransposer of(GroupLayout layout) {
+        BitSet featureIndexes = new BitSet();
+        featureIndexes.set(0, layout.features.length);
+        return new GroupTransposer(layout, featureIndexes);
+    }
+
     public void transposeRows(PackedRows rows) {
         int rowCount = rows.rowCount();
         cursors = Ints.ensureCapacity(cursors, rowCount, 0);

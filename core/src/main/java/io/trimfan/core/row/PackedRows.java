@@ -16,6 +16,11 @@ public record PackedRows(GroupLayout layout, byte[][] arrays, int[] offsets, int
         return new PackedRows(layout, new byte[rowCount][], new int[rowCount], rowCount);
     }
 
+    public void setRow(int index, Row row, int groupIndex) {
+        arrays[index] = row.getBytes();
+        offsets[index] = row.getGroupOffset(groupIndex);
+    }
+
     /** Starts loading a row into the CPU cache, and returns a value for {@link Prefetch#consumeSum}. */
     public int touchRow(int row) {
         int size = Math.min(RowFormat.getGroupSize(arrays[row], offsets[row]), MAX_PREFETCH_SIZE);

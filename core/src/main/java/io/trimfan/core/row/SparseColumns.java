@@ -6,8 +6,8 @@ import io.trimfan.core.column.PayloadWriter;
 import io.trimfan.core.row.GroupLayout.SparseSection;
 
 /**
- * The nullable scalars of one width. The presence bits are transposed as a matrix. The values are collected in row
- * order with their column indexes, then counting-sorted by column, so the cost follows the number of non-null values.
+ * The nullable scalars of one width. The presence bits are transposed as a matrix. Each column then takes the next
+ * unread value of every row whose bit is set, so the output is sequential and a null costs only its bit.
  */
 final class SparseColumns extends SectionColumns {
     private static final int DECODE_STEP = 8;
@@ -18,11 +18,15 @@ final class SparseColumns extends SectionColumns {
     /** After {@link #finish}, column {@code c} is at {@code [columnOffsets[c], columnOffsets[c + 1])}. */
     private final int[] columnOffsets;
 
-    private int[] columnByValue = new int[0];
     private byte[] rowValues = new byte[0];
     private byte[] columnValues = new byte[0];
+
+    /** By row, the offset in {@link #rowValues} of the first value that no column has taken. */
+    private int[] unreadOffsets = new int[0];
+
+    private int[] presentRows = new int[0];
     private int rowCount;
-    private int valueCount;
+    private int valueSize;
 
     SparseColumns(SparseSection section) {
         this.section = section;
@@ -34,59 +38,42 @@ final class SparseColumns extends SectionColumns {
     void reset(int newRowCount) {
         presence.reset(newRowCount);
         rowCount = newRowCount;
-        valueCount = 0;
+        valueSize = 0;
+        unreadOffsets = Ints.ensureCapacity(unreadOffsets, rowCount, 0);
+        presentRows = Ints.ensureCapacity(presentRows, rowCount + DECODE_STEP, 0);
     }
 
     @Override
     void loadRows(PackedRows rows, int[] cursors, int fromRow, int toRow) {
-        int width = section.width();
-        long capacity = valueCount + (long) (toRow - fromRow) * section.bitCount() + DECODE_STEP;
-        rowValues = Bytes.ensureCapacity(rowValues, capacity * width);
-        columnByValue = Ints.ensureCapacity(columnByValue, (int) capacity, valueCount / 4);
         for (int row = fromRow; row < toRow; row++) {
             byte[] bytes = rows.arrays()[row];
             int groupOffset = rows.offsets()[row];
             presence.loadRow(row, bytes, groupOffset + section.firstBit() / Byte.SIZE);
-            int end = valueCount;
-            for (int bit = 0; bit < section.bitCount(); bit += Long.SIZE) {
-                end = decodeWord(section.getPresenceWord(bytes, groupOffset, bit), bit, columnByValue, end);
+            int size = section.countValues(bytes, groupOffset) * section.width();
+            if (valueSize + size > rowValues.length) {
+                rowValues = Bytes.ensureCapacity(rowValues, valueSize + size);
             }
-            int size = (end - valueCount) * width;
-            System.arraycopy(bytes, cursors[row], rowValues, valueCount * width, size);
+            System.arraycopy(bytes, cursors[row], rowValues, valueSize, size);
+            unreadOffsets[row] = valueSize;
             cursors[row] += size;
-            valueCount = end;
+            valueSize += size;
         }
     }
 
     @Override
     void finish() {
         presence.transposeTiles();
+        columnValues = Bytes.ensureCapacity(columnValues, valueSize);
         int width = section.width();
-        // Sorting advances columnOffsets[c + 1] from the start of column c to its end.
-        int offset = 0;
         for (int column = 0; column < section.bitCount(); column++) {
-            columnOffsets[column + 1] = offset;
-            offset += Bytes.countBits(presence.getBytes(), presence.getColumnOffset(column), rowCount) * width;
-        }
-        columnValues = Bytes.ensureCapacity(columnValues, offset);
-        // A constant width lets the JIT compiler specialize the loop for the most common type, float32.
-        if (width == Float.BYTES) {
-            scatterValues(Float.BYTES);
-        } else {
-            scatterValues(width);
-        }
-    }
-
-    private void scatterValues(int width) {
-        int[] columns = columnByValue;
-        int[] offsets = columnOffsets;
-        byte[] source = rowValues;
-        byte[] target = columnValues;
-        for (int index = 0; index < valueCount; index++) {
-            int slot = columns[index] + 1;
-            int offset = offsets[slot];
-            offsets[slot] = offset + width;
-            Bytes.setElement(target, offset, width, Bytes.getElement(source, index * width, width));
+            int count = findPresentRows(column);
+            // A constant width lets the JIT compiler specialize the loop for the most common type, float32.
+            if (width == Float.BYTES) {
+                gatherValues(count, columnOffsets[column], Float.BYTES);
+            } else {
+                gatherValues(count, columnOffsets[column], width);
+            }
+            columnOffsets[column + 1] = columnOffsets[column] + count * width;
         }
     }
 
@@ -103,27 +90,40 @@ final class SparseColumns extends SectionColumns {
 
     @Override
     long getRetainedSize() {
-        return (long) columnByValue.length * Integer.BYTES
-                + presence.getBytes().length
-                + rowValues.length
-                + columnValues.length;
+        return (long) presence.getBytes().length + rowValues.length + columnValues.length;
     }
 
-    /**
-     * Appends the indexes of the set bits of {@code word} and returns the new count. It writes whole steps, surplus
-     * entries included, because a loop that stops at the last bit costs a branch misprediction per word.
-     */
-    private static int decodeWord(long word, int firstIndex, int[] indexes, int count) {
-        int end = count + Long.bitCount(word);
-        long remaining = word;
-        int position = count;
-        do {
-            for (int step = 0; step < DECODE_STEP; step++) {
-                indexes[position + step] = firstIndex + Long.numberOfTrailingZeros(remaining);
-                remaining &= remaining - 1;
-            }
-            position += DECODE_STEP;
-        } while (position < end);
-        return end;
+    /** Lists the column's non-null rows in {@link #presentRows}, and returns their number. */
+    private int findPresentRows(int column) {
+        byte[] bits = presence.getBytes();
+        int offset = presence.getColumnOffset(column);
+        int[] rows = presentRows;
+        int count = 0;
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+            long word = Bytes.getBits(bits, offset + (firstRow >>> 3), rowCount - firstRow);
+            int position = count;
+            count += Long.bitCount(word);
+            // Whole steps write surplus entries, but stopping at the last bit costs a branch misprediction per word.
+            do {
+                for (int step = 0; step < DECODE_STEP; step++) {
+                    rows[position + step] = firstRow + Long.numberOfTrailingZeros(word);
+                    word &= word - 1;
+                }
+                position += DECODE_STEP;
+            } while (position < count);
+        }
+        return count;
+    }
+
+    private void gatherValues(int count, int targetOffset, int width) {
+        int[] rows = presentRows;
+        int[] offsets = unreadOffsets;
+        byte[] source = rowValues;
+        byte[] target = columnValues;
+        for (int index = 0; index < count; index++) {
+            int offset = offsets[rows[index]];
+            offsets[rows[index]] = offset + width;
+            Bytes.setElement(target, targetOffset + index * width, width, Bytes.getElement(source, offset, width));
+        }
     }
 }

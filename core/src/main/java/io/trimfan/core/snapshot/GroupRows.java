@@ -63,9 +63,7 @@ final class GroupRows {
                 int entity = entities[row];
                 if (variant.entities().get(entity)) {
                     GroupReader reader = GroupReader.of(variant.layout(), arrays[entity], offsets[entity]);
-                    Row copy = Row.of(0, List.of(PackedGroup.of(layout, reader.toValues())));
-                    repacked.arrays()[row] = copy.getBytes();
-                    repacked.offsets()[row] = copy.getGroupOffset(0);
+                    repacked.setRow(row, Row.of(0, List.of(PackedGroup.of(layout, reader.toValues()))), 0);
                 }
             }
         }
