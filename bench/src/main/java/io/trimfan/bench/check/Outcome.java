@@ -24,7 +24,7 @@ public record Outcome(
         /** Any other response inside the deadline. */
         INCOMPLETE,
         LATE,
-        /** No response, even long after the deadline. */
+        /** No response, even long after the deadline; or the driver could not send before the deadline. */
         TIMED_OUT,
         REFUSED,
         FAILED;

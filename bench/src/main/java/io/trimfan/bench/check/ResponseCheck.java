@@ -62,7 +62,7 @@ final class ResponseCheck {
         Outcome.Kind kind = switch (exchange.status()) {
             case OK -> checkResponse();
             case RESOURCE_EXHAUSTED -> Outcome.Kind.REFUSED;
-            case DEADLINE_EXCEEDED -> Outcome.Kind.TIMED_OUT;
+            case DEADLINE_EXCEEDED, CANCELLED -> Outcome.Kind.TIMED_OUT;
             default -> Outcome.Kind.FAILED;
         };
         if (!kind.hasResponse()) {

@@ -6,7 +6,7 @@ import io.trimfan.core.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** Reads a response as its digest. It reuses one buffer, so each event loop has its own instance. */
+/** Reads a response as its digest. It reuses one buffer, so each connection has its own instance. */
 final class DigestMarshaller implements MethodDescriptor.Marshaller<ResponseDigest> {
     private byte[] buffer = new byte[0];
 

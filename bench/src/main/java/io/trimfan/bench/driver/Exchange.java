@@ -11,7 +11,7 @@ import java.util.List;
  * One request and its outcome. All times are in seconds.
  *
  * @param scheduledAt relative to the end of the warm-up
- * @param sendDelay from the scheduled time until gRPC had the request: the driver's own part of the latency
+ * @param sendDelay from the scheduled time until the driver began to build the request
  * @param latency from the scheduled time until the call ended
  */
 public record Exchange(

@@ -1,13 +1,16 @@
 package io.trimfan.bench.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Status;
 import io.netty.channel.EventLoopGroup;
-import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.bench.generator.Dataset;
+import io.trimfan.bench.generator.GeneratedRequest;
 import io.trimfan.bench.generator.RequestGenerator;
 import io.trimfan.bench.generator.Seeds;
 import io.trimfan.bench.history.BenchClock;
@@ -17,8 +20,12 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.node.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** Sends a plan's requests to the roots and logs every outcome. The calling thread only keeps the schedule. */
@@ -30,7 +37,7 @@ final class LoadDriver implements AutoCloseable {
 
     private final DrivePlan plan;
     private final RequestGenerator generator;
-    private final RequestEncoder encoder;
+    private final Map<Executor, RequestEncoder> encoderByEventLoop = new HashMap<>();
     private final RandomGenerator random;
     private final Duration timeout;
     private final ListMultimap<HostAndPort, RootConnection> connectionsByRoot = LinkedListMultimap.create();
@@ -44,7 +51,8 @@ final class LoadDriver implements AutoCloseable {
         this.plan = plan;
         Workload workload = plan.workload();
         generator = new RequestGenerator(workload);
-        encoder = new RequestEncoder(new Dataset(workload));
+        Dataset dataset = new Dataset(workload);
+        eventLoops.forEach(eventLoop -> encoderByEventLoop.put(eventLoop, new RequestEncoder(dataset)));
         random = Seeds.createRandom(workload.seed(), "driver " + plan.driverIndex(), plan.trialIndex());
         timeout = LATE_RESPONSE_TIMEOUT.plusMillis(workload.traffic().deadlineMillis());
         for (HostAndPort root : roots) {
@@ -93,16 +101,24 @@ final class LoadDriver implements AutoCloseable {
         long number = random.nextLong();
         RootConnection connection = connections.get(random.nextInt(connections.size()));
         openCallCount++;
-        connection.getEventLoop().execute(() -> {
-            ScoreRequest request =
-                    encoder.encodeRequest(generator.generateRequest(number, generator.getPopularityEpoch(scheduledAt)));
-            double sendDelay = BenchClock.getSeconds() - origin - scheduledAt;
-            connection.sendRequest(request, timeout, (status, digest) -> {
-                double latency = BenchClock.getSeconds() - origin - scheduledAt;
-                log.addExchange(new Exchange(number, scheduledAt, sendDelay, latency, status, digest));
-                endedCalls.release();
-            });
-        });
+        connection.getEventLoop().execute(() -> startCall(connection, number, origin, scheduledAt));
+    }
+
+    private void startCall(RootConnection connection, long number, double origin, double scheduledAt) {
+        double sendDelay = BenchClock.getSeconds() - origin - scheduledAt;
+        BiConsumer<Status.Code, ResponseDigest> listener = (status, digest) -> {
+            double latency = BenchClock.getSeconds() - origin - scheduledAt;
+            log.addExchange(new Exchange(number, scheduledAt, sendDelay, latency, status, digest));
+            endedCalls.release();
+        };
+        // The driver is starved of CPU. The request already counts as late, and sending it would prolong the backlog.
+        if (sendDelay * 1000 > plan.workload().traffic().deadlineMillis()) {
+            listener.accept(Status.Code.CANCELLED, ResponseDigest.EMPTY);
+            return;
+        }
+        GeneratedRequest request = generator.generateRequest(number, generator.getPopularityEpoch(scheduledAt));
+        RequestEncoder encoder = requireNonNull(encoderByEventLoop.get(connection.getEventLoop()));
+        connection.sendRequest(encoder.encodeRequest(request), timeout, listener);
     }
 
     void waitForResponses() {

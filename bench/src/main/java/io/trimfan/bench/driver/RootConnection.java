@@ -15,7 +15,6 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
@@ -38,8 +37,8 @@ final class RootConnection implements AutoCloseable {
     private final Credentials credentials;
     private final ManagedChannel channel;
     private final Future<?> reconnectTimer;
-    private final MethodDescriptor<ScoreRequest, ResponseDigest> method = ScoringGrpc.getScoreMethod().toBuilder(
-                    ScoringGrpc.getScoreMethod().getRequestMarshaller(), new DigestMarshaller())
+    private final MethodDescriptor<byte[], ResponseDigest> method = ScoringGrpc.getScoreMethod().toBuilder(
+                    new BytesMarshaller(), new DigestMarshaller())
             .build();
 
     RootConnection(HostAndPort root, Credentials credentials, EventLoop eventLoop) {
@@ -84,12 +83,12 @@ final class RootConnection implements AutoCloseable {
     }
 
     /** Calls {@code listener} exactly once. */
-    void sendRequest(ScoreRequest request, Duration timeout, BiConsumer<Status.Code, ResponseDigest> listener) {
+    void sendRequest(byte[] request, Duration timeout, BiConsumer<Status.Code, ResponseDigest> listener) {
         Metadata headers = new Metadata();
         if (credentials.isEnabled()) {
             headers.put(AUTHORIZATION, "Bearer " + credentials.getToken(Role.SCORE));
         }
-        ClientCall<ScoreRequest, ResponseDigest> call =
+        ClientCall<byte[], ResponseDigest> call =
                 channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
         call.start(
                 new ClientCall.Listener<>() {

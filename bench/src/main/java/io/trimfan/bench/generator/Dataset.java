@@ -79,6 +79,20 @@ public final class Dataset {
      * @param variant an entity's generation, which is 0 until it is updated, or a pair's index in its request
      */
     public long getRowSeed(Scope scope, long id, int variant) {
-        return Seeds.deriveSeed(Seeds.deriveSeed(requireNonNull(seedByScope.get(scope)), id), variant);
+        return Seeds.deriveSeed(getIdSeed(scope, id), variant);
+    }
+
+    /** Returns {@link #getRowSeed} of the first {@code variantCount} variants. */
+    public long[] getRowSeeds(Scope scope, long id, int variantCount) {
+        long idSeed = getIdSeed(scope, id);
+        long[] rowSeeds = new long[variantCount];
+        for (int variant = 0; variant < variantCount; variant++) {
+            rowSeeds[variant] = Seeds.deriveSeed(idSeed, variant);
+        }
+        return rowSeeds;
+    }
+
+    private long getIdSeed(Scope scope, long id) {
+        return Seeds.deriveSeed(requireNonNull(seedByScope.get(scope)), id);
     }
 }

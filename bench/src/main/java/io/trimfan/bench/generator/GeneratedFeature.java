@@ -82,7 +82,9 @@ public final class GeneratedFeature {
 
     /** Returns an element of a floating-point feature, exactly representable in its type. */
     public double getDouble(long rowSeed, int elementIndex) {
-        double value = (double) getBits(rowSeed, elementIndex) * 0x1p-63;
+        // Random mantissa bits give [2, 4), without an integer conversion.
+        double value =
+                Double.longBitsToDouble(Double.doubleToRawLongBits(2) | (getBits(rowSeed, elementIndex) >>> 12)) - 3;
         ValueType type = definition.type();
         if (type == ValueType.FLOAT64) {
             return value;
