@@ -2,6 +2,7 @@ package io.trimfan.microbench.scoring;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.trimfan.core.Prefetch;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
@@ -35,13 +36,12 @@ import org.openjdk.jmh.annotations.Warmup;
 @OutputTimeUnit(TimeUnit.MICROSECONDS)
 @Warmup(iterations = 1, time = 1)
 @Measurement(iterations = 3, time = 1)
-@Fork(1)
+@Fork(value = 1, jvmArgsPrepend = ScoringBenchmark.LEAF_OPTIONS)
 @SuppressWarnings("NullAway.Init") // JMH calls the @Setup methods before the benchmark.
 public class ColdScoringBenchmark {
     private static final int ROW_COUNT = 900;
     private static final int PAYLOAD_COUNT = 16;
     private static final int JIT_CALL_COUNT = 20_000;
-    private static final int CACHE_LINE_SIZE = 64;
 
     /** See {@link ScoringCase#load}. */
     @Param({"workloads/wanderpost.json:1", "workloads/wanderpost.json:3"})
@@ -76,7 +76,7 @@ public class ColdScoringBenchmark {
 
     @Setup(Level.Invocation)
     public void evictCaches() {
-        for (int offset = 0; offset < evictionBuffer.length; offset += CACHE_LINE_SIZE) {
+        for (int offset = 0; offset < evictionBuffer.length; offset += Prefetch.CACHE_LINE_SIZE) {
             evictionBuffer[offset]++;
         }
         receivePayload();

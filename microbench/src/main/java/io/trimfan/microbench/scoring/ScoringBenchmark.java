@@ -31,8 +31,10 @@ import org.openjdk.jmh.annotations.Warmup;
 @OutputTimeUnit(TimeUnit.MICROSECONDS)
 @Warmup(iterations = 2, time = 1)
 @Measurement(iterations = 3, time = 1)
-@Fork(1)
+@Fork(value = 1, jvmArgsPrepend = ScoringBenchmark.LEAF_OPTIONS)
 public class ScoringBenchmark {
+    static final String LEAF_OPTIONS = "@launcher/src/main/resources/jvm/leaf.options";
+
     private static final int TOTAL_ROW_COUNT = 16_000;
 
     /** See {@link ScoringCase#load}. */

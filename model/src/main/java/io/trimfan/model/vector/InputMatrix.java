@@ -8,7 +8,7 @@ import java.util.Arrays;
  * split's default direction, so an input has one column per direction in use. All other values are clamped to finite.
  */
 final class InputMatrix {
-    static final int MAX_ROW_COUNT = 256;
+    static final int MAX_ROW_COUNT = 128;
 
     /** The offset of a column that is negative infinity in every row. */
     static final int NEGATIVE_INFINITY_OFFSET = 0;

@@ -88,7 +88,9 @@ final class LinearScorer implements BatchScorer {
             case BOOL, INT8 -> LinearKernels.addInt8(column, offset, weight, target, count);
             case FLOAT16 -> LinearKernels.addFloat16(column, offset, weight, target, count);
             case FLOAT32 -> LinearKernels.addFloat32(column, offset, weight, target, count);
-            case INT32, INT64, FLOAT64 -> ScalarKernels.addProducts(column, offset, type, weight, target, count);
+            case INT32 -> ScalarKernels.addInt32(column, offset, weight, target, count);
+            case INT64 -> ScalarKernels.addInt64(column, offset, weight, target, count);
+            case FLOAT64 -> ScalarKernels.addFloat64(column, offset, weight, target, count);
         }
     }
 

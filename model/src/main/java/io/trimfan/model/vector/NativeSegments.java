@@ -1,11 +1,11 @@
 package io.trimfan.model.vector;
 
+import io.trimfan.core.Prefetch;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
 /** The one class of segment that kernels access. */
 final class NativeSegments {
-    private static final int CACHE_LINE_SIZE = 64;
 
     /**
      * Kernels cast their segments to this constant, so that C2 knows their class without a type profile. A kernel that
@@ -17,6 +17,6 @@ final class NativeSegments {
 
     /** Returns zeroed, garbage-collected memory. Unlike in an array, a vector in it does not span two cache lines. */
     static MemorySegment allocateAligned(long byteSize) {
-        return Arena.ofAuto().allocate(byteSize, CACHE_LINE_SIZE);
+        return Arena.ofAuto().allocate(byteSize, Prefetch.CACHE_LINE_SIZE);
     }
 }

@@ -1,5 +1,6 @@
 package io.trimfan.model.vector;
 
+import io.trimfan.core.Prefetch;
 import io.trimfan.model.tree.TreeNode;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -19,6 +20,9 @@ final class NodeTable {
     record Entry(long operand, int tag, boolean childrenSwapped) {}
 
     private static final int WORDS_PER_NODE = 2;
+
+    // 256 KiB. More would evict the payload from the L2 cache.
+    private static final int MAX_PREFETCHED_WORD_COUNT = 1 << 15;
 
     // Per node: the operand, then the first child in the high half and the tag in the low half.
     private final long[] words;
@@ -54,6 +58,17 @@ final class NodeTable {
 
     int getRoot(int treeIndex) {
         return roots[treeIndex];
+    }
+
+    /** Loads the nodes in address order, which is faster than the dependent cache misses of a descent. */
+    void prefetchNodes() {
+        long sum = 0;
+        for (int index = 0;
+                index < Math.min(words.length, MAX_PREFETCHED_WORD_COUNT);
+                index += Prefetch.CACHE_LINE_SIZE / Long.BYTES) {
+            sum += words[index];
+        }
+        Prefetch.consumeSum(sum);
     }
 
     long getOperand(int node) {

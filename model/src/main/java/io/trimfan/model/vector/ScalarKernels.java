@@ -1,6 +1,5 @@
 package io.trimfan.model.vector;
 
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.ColumnBatch;
 import java.lang.foreign.MemorySegment;
 
@@ -14,12 +13,25 @@ final class ScalarKernels {
         }
     }
 
-    /** Computes {@code sums[row] += weight * column[row]} for a column of any type. */
-    static void addProducts(
-            MemorySegment column, long offset, ValueType type, float weight, MemorySegment sums, int rowCount) {
+    /** Computes {@code sums[row] += weight * column[row]}, as do the next two methods. */
+    static void addInt32(MemorySegment column, long offset, float weight, MemorySegment sums, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
-            float value = Elements.readFloat(column, offset + (long) row * type.getByteWidth(), type);
-            sums.setAtIndex(Elements.FLOAT, row, sums.getAtIndex(Elements.FLOAT, row) + weight * value);
+            int value = column.get(Elements.INT, offset + (long) row * Integer.BYTES);
+            sums.setAtIndex(Elements.FLOAT, row, sums.getAtIndex(Elements.FLOAT, row) + weight * (float) value);
+        }
+    }
+
+    static void addInt64(MemorySegment column, long offset, float weight, MemorySegment sums, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            long value = column.get(Elements.LONG, offset + (long) row * Long.BYTES);
+            sums.setAtIndex(Elements.FLOAT, row, sums.getAtIndex(Elements.FLOAT, row) + weight * (float) value);
+        }
+    }
+
+    static void addFloat64(MemorySegment column, long offset, float weight, MemorySegment sums, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            double value = Double.longBitsToDouble(column.get(Elements.LONG, offset + (long) row * Double.BYTES));
+            sums.setAtIndex(Elements.FLOAT, row, sums.getAtIndex(Elements.FLOAT, row) + weight * (float) value);
         }
     }
 

@@ -36,6 +36,7 @@ final class ScanTreeScorer extends TreeScorer {
         }
         // In a batch of one row, every column is a scalar.
         int columnFlag = tile.getBatch().getRowCount() > 1 ? ScanTrees.PER_CANDIDATE : 0;
+        nodes.prefetchNodes();
         accumulator.resetSums(ensemble.baseScore(), rowCount);
         for (int treeIndex = 0; treeIndex < nodes.getTreeCount(); treeIndex++) {
             addTree(nodes.getRoot(treeIndex), columnFlag);

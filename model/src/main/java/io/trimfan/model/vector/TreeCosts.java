@@ -24,10 +24,11 @@ final class TreeCosts {
     private final int rowCount;
 
     // Expected totals of one batch, assuming that all leaves of a tree are equally likely.
-    private double splitCount;
+    private double moveCount;
     private double stepCount;
     private double scannedSplitCount;
     private double scalarSplitCount;
+    private double predicateCallCount;
 
     private TreeCosts(TreeEnsemble ensemble, InputColumn[] inputs, int rowCount) {
         this.ensemble = ensemble;
@@ -36,7 +37,7 @@ final class TreeCosts {
         int stride = Math.ceilDiv(ensemble.trees().size(), MAX_SAMPLED_TREE_COUNT);
         for (int treeIndex = 0; treeIndex < ensemble.trees().size(); treeIndex += stride) {
             TreeNode tree = ensemble.trees().get(treeIndex);
-            splitCount += stride * (tree.countLeaves() - 1.0);
+            moveCount += stride * estimateMoveCount(tree);
             countVisits(tree, tree.countLeaves(), stride, rowCount);
         }
     }
@@ -69,9 +70,13 @@ final class TreeCosts {
         double valueCount = (double) rowCount
                 * Arrays.stream(inputs).filter(InputColumn::perCandidate).count();
         return switch (algorithm) {
-            case SCAN -> (45 + 0.08 * rowCount) * scannedSplitCount + 25 * scalarSplitCount + 50 * treeCount;
+            case SCAN ->
+                (45 + 0.08 * rowCount) * scannedSplitCount
+                        + 25 * scalarSplitCount
+                        + 6 * predicateCallCount
+                        + 50 * treeCount;
             case INDEX -> {
-                double tileNanos = 6.5 * splitCount + 150 * treeCount + 90.0 * inputs.length;
+                double tileNanos = 6.5 * moveCount + 150 * treeCount + 90.0 * inputs.length;
                 yield Math.ceilDiv(rowCount, BitmapIndex.MAX_ROW_COUNT) * tileNanos
                         + 10 * valueCount
                         + rowCount * treeCount;
@@ -80,16 +85,28 @@ final class TreeCosts {
         };
     }
 
+    private static double estimateMoveCount(TreeNode node) {
+        if (!(node instanceof TreeNode.Split split)) {
+            return 0;
+        }
+        int ownMoveCount = split instanceof TreeNode.CategoricalSplit categorical
+                ? categorical.categories().size()
+                : 1;
+        return ownMoveCount + estimateMoveCount(split.left()) + estimateMoveCount(split.right());
+    }
+
     /** Adds a subtree that {@code nodeRowCount} rows are expected to reach, {@code weight} times per batch. */
     private void countVisits(TreeNode node, int leafCount, double weight, double nodeRowCount) {
         if (!(node instanceof TreeNode.Split split)) {
             return;
         }
-        boolean dividesRows = rowCount > 1 && inputs[split.inputIndex()].perCandidate();
+        InputColumn input = inputs[split.inputIndex()];
+        boolean dividesRows = rowCount > 1 && input.perCandidate();
         double visitCount = weight * -Math.expm1(-nodeRowCount);
         stepCount += weight * nodeRowCount;
         scannedSplitCount += dividesRows ? visitCount : 0;
         scalarSplitCount += dividesRows ? 0 : weight * Math.min(nodeRowCount, 1);
+        predicateCallCount += split instanceof TreeNode.NumericSplit && input.isMonotonic() ? 0 : weight * nodeRowCount;
         int childLeafCount = split.left().countLeaves();
         for (TreeNode child : List.of(split.left(), split.right())) {
             double share = (double) childLeafCount / leafCount;
