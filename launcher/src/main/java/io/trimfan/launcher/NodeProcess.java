@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
 final class NodeProcess {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int LOG_TAIL_BYTES = 16_384;
     private static final int LOG_TAIL_LINES = 15;
 
@@ -65,7 +65,8 @@ final class NodeProcess {
     }
 
     void waitUntilReady(BooleanSupplier readiness) {
-        boolean finished = waitUntil(() -> !isRunning() || readiness.getAsBoolean(), START_TIMEOUT);
+        ProcessIdentity identity = readIdentity().orElseThrow();
+        boolean finished = waitUntil(() -> identity.findProcess().isEmpty() || readiness.getAsBoolean(), START_TIMEOUT);
         if (!finished || !isRunning()) {
             throw new TrimfanException(
                     Code.UNAVAILABLE,

@@ -1,0 +1,73 @@
+# Starting, sizing and ending processes
+
+The main job runs 86 processes on one machine, the scale test more than 300, and the demo must work on 2 cores. They have
+to start quickly, fit in memory, never collide on a port, and never outlive the command that owns them.
+
+All figures are from one 32-core, 128 GB virtual machine that ran other builds and tests throughout, at load averages of
+25 to 200. Wall times are therefore pessimistic and noisy. CPU time and memory are the better guide.
+
+## Leaf JVM options
+
+One leaf, from `exec` until `/health/ready` with a 64-tree model. Each row changes one thing from the first. Three
+alternating runs each, before the scoring kernels had their own compiler directives.
+
+| Variant | Wall s | CPU s | Anonymous MB |
+| --- | --- | --- | --- |
+| Serial, 64 MB initial heap, `ActiveProcessorCount=2`, huge pages, compact headers | 2.9 to 3.1 | 5.4 to 5.8 | 141 to 143 |
+| Without `ActiveProcessorCount` | 2.8 to 3.5 | 9.6 to 10.1 | 218 to 234 |
+| G1 | 3.0 to 3.1 | 5.6 to 5.8 | 205 to 228 |
+| Without transparent huge pages | 2.9 to 3.0 | 5.3 to 5.8 | 137 to 146 |
+| Without compact object headers | 2.9 to 3.0 | 5.3 to 5.6 | 139 to 149 |
+| With a class data sharing archive of the leaf's classes | 2.3 to 2.4 | 4.2 to 4.4 | 135 to 146 |
+| `--warm-up off` | 2.0 to 2.1 | 2.9 to 3.0 | 124 to 126 |
+
+- Telling the JVM that it has 2 cores is the largest gain: 44% of the CPU time and 80 MB. Only local clusters set it.
+- The serial collector saves 70 MB per leaf.
+- Huge pages were expected to cost memory and compact headers to save some. Neither shows. Both stay on for the request
+  path, where their effect was not measured here.
+- Class data sharing saves 1.2 s of CPU per leaf, but writing the 52 MB archive took 5.8 s, needs a class list from a
+  running leaf, and must be repeated for every build and JDK. For 80 leaves on 32 cores it would save about 3 s, and
+  2.4 s for the demo on 2 cores. Not adopted.
+
+| Cluster, no models deployed | Start | Stop | Memory (PSS) | Load average before |
+| --- | --- | --- | --- | --- |
+| 80 leaves, 2 roots, registry, Valkey | 26 s | 3.6 s | 12.7 GB | 133 |
+| 320 leaves without warm-up, 4 roots, registry | 52 s | 5.2 s | 43.6 GB | 169 |
+
+## The root's collector
+
+The feature cache is on the heap and every row is replaced within 30 s, so rows survive long enough to be copied. One
+root with a 512 MB cache and a fixed 3 GB heap served the main job's requests to 4 partitions, 200 per second over
+500,000 candidates. The three collectors ran side by side, three times. Cells list the three runs, over the last 30 s.
+
+| Collector | Median pause ms | Longest pause ms | Root CPU ms per request | p99 latency ms |
+| --- | --- | --- | --- | --- |
+| ZGC | 0.04, 0.05, 0.03 | 0.1, 0.3, 0.1 | 8.1, 7.8, 7.3 | 143, 238, 79 |
+| Shenandoah | 0.11, 0.09, 0.09 | 21, 37, 0.7 | 7.1, 7.6, 6.8 | 148, 477, 72 |
+| G1, 5 ms pause target | 40, 78, 21 | 120, 297, 38 | 7.2, 7.8, 6.9 | 363, 387, 83 |
+
+All nine runs missed the completeness floor on the overloaded machine, so the latencies say little. G1 misses its
+target by a factor of 4 at best. ZGC costs 4 to 14% more CPU than Shenandoah, perhaps because its heap got no huge pages
+under the kernel's default `shmem_enabled=never`. It is the default because only its pauses stayed short when cores were
+scarce. On a quiet machine Shenandoah may be the better choice; that is not measured.
+
+## Ports
+
+| Option | Problem |
+| --- | --- |
+| Each node binds port 0 | Registry members must know each other's ports in advance, and a restarted root must keep its port. |
+| The launcher binds port 0, closes it and passes the number on | Any outgoing connection can take an ephemeral port, before the start or during a restart. |
+| Lock files | They go stale, and differ between users and temporary directories. |
+| **Blocks of 64 ports below the ephemeral range, held by listening on the first** | Another program can take a stopped cluster's ports. A restart then names the port. |
+
+## Lifetime
+
+A shutdown hook does not run on SIGKILL. A pipe that nodes watch does not work for Valkey or for a paused node. So
+attached nodes start through `setpriv --pdeathsig KILL`. That signal follows the parent *thread*, so one permanent thread
+starts them all. A PID file holds the boot ID and the process's start tick, so a reused PID gets no signal.
+
+## Rolling restarts
+
+The first rolling restart under load lost 73 requests. A restarted leaf reported ready while roots were still in a
+reconnect backoff of up to 500 ms, and its peer then withdrew. A leaf now reports ready no earlier than 1 s after it
+starts listening, and the test loses none.
