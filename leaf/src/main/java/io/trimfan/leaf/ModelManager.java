@@ -51,6 +51,7 @@ public final class ModelManager {
     private final Deque<LoadedModel> drainingModels = new ArrayDeque<>();
     private final RegistryRecords records = new RegistryRecords();
     private @Nullable LoadedModel activeModel;
+    private long epoch;
     private boolean withdrawn;
     private volatile ServingState state =
             new ServingState(new DesiredState(Topology.EMPTY, null), null, List.of(), List.of(), null);
@@ -112,6 +113,11 @@ public final class ModelManager {
     }
 
     private void followDeployment(Deployment deployment) {
+        if (deployment.revision().epoch() != epoch) {
+            // A registry that lost changes may have given a version's name to another artifact.
+            epoch = deployment.revision().epoch();
+            loadedModels.clear();
+        }
         ModelVersion selected = new ModelVersion(deployment.model(), deployment.selectVersion(identity.leafId()));
         String rollbackVersion = deployment.selectRollbackVersion(identity.leafId());
         ModelVersion rollback =
@@ -131,12 +137,9 @@ public final class ModelManager {
         }
     }
 
-    /** Loads the versions in {@code required}, and forgets all others. */
+    /** Loads the versions in {@code required}, and forgets all others but the active one. */
     private void retainVersions(List<ModelVersion> required) {
-        if (activeModel != null) {
-            loadedModels.put(activeModel.getName(), activeModel);
-        }
-        loadedModels.keySet().retainAll(required);
+        loadedModels.values().removeIf(model -> !required.contains(model.getName()) && !model.equals(activeModel));
         loadErrors.keySet().retainAll(required);
         for (ModelVersion name : required) {
             if (!loadedModels.containsKey(name) && pendingLoads.add(name)) {

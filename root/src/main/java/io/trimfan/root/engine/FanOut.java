@@ -119,6 +119,9 @@ final class FanOut {
      * cached rows predate, in which case this abandons the fan-out for a new one.
      */
     boolean prepareSend() {
+        if (input.responseDueNanos - getNanoTime() <= 0) {
+            finish();
+        }
         if (!finished
                 && context.view().getRequiredGroups().extendedNanos() != input.groups.extendedNanos()
                 && listener.tryRestart()) {

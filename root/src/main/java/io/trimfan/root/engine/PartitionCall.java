@@ -209,6 +209,10 @@ final class PartitionCall {
         @Override
         public void onFailure(Reason reason) {
             pending = false;
+            if (reason == Reason.DEADLINE_EXCEEDED) {
+                failIfIdle(reason);
+                return;
+            }
             LeafConnection other = isDone() ? null : selectConnection(reason, fanOut.getNanoTime());
             if (other != null) {
                 sendAttempt(other, AttemptKind.FAILOVER);
