@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.testing.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,12 +47,8 @@ class ValkeySecurityTest {
                 ("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -days 1 -subj /CN=%1$s"
                                 + " -addext subjectAltName=%2$s -keyout %1$s.key -out %1$s.crt")
                         .formatted(name, subjectAlternativeName);
-        Process process = new ProcessBuilder(Splitter.on(' ').splitToList(command))
-                .directory(directory.toFile())
-                .redirectErrorStream(true)
-                .start();
-        String output = process.inputReader().readAllAsString();
-        assertThat(process.waitFor()).as(output).isZero();
+        Programs.assumeOnPath("openssl");
+        Programs.runProgram(new ProcessBuilder(Splitter.on(' ').splitToList(command)).directory(directory.toFile()));
         return directory.resolve(name).toString();
     }
 

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
@@ -105,10 +106,13 @@ final class ParquetReader implements FeatureFileReader {
             openRowGroup(rowGroups.next());
         }
         int rowCount = (int) Math.min(rowsPerChunk, rowGroupEnd - readRowCount);
-        ParquetValues[] values = IntStream.range(0, columns.size())
-                .parallel()
-                .mapToObj(index -> new ParquetValues(columns.get(index), columnReaders.get(index), rowCount))
-                .toArray(ParquetValues[]::new);
+        // One task per column: a parallel stream would give adjacent vector columns, the most expensive, to one thread.
+        List<ForkJoinTask<ParquetValues>> tasks = IntStream.range(0, columns.size())
+                .mapToObj(index -> ForkJoinTask.adapt(
+                        () -> new ParquetValues(columns.get(index), columnReaders.get(index), rowCount)))
+                .toList();
+        ParquetValues[] values =
+                ForkJoinTask.invokeAll(tasks).stream().map(ForkJoinTask::join).toArray(ParquetValues[]::new);
         Chunk chunk = new ParquetChunk(file, readRowCount + 1, rowCount, values);
         readRowCount += rowCount;
         return chunk;
