@@ -146,6 +146,12 @@ final class RowRing {
 
     private void prefetchEntries(int[] locations, int count, int entrySize) {
         long sum = 0;
+        // One load per entry comes first, because that loop overlaps the most TLB misses.
+        for (int row = 0; row < count; row++) {
+            if (locations[row] != NO_LOCATION) {
+                sum += getChunk(locations[row]).get(getOffset(locations[row]));
+            }
+        }
         for (int row = 0; row < count; row++) {
             if (locations[row] != NO_LOCATION) {
                 ByteBuffer chunk = getChunk(locations[row]);

@@ -20,8 +20,8 @@ public final class TrimmedRowCache implements AutoCloseable {
     public static final long MAX_CAPACITY = 4L << 30;
 
     /**
-     * A row that is cached or used stays until the CLOCK hand has advanced this far, which lets a root predict the
-     * content. It is one revolution less the resolution of {@link Statistics#revolutionCount}.
+     * A row that is cached or used stays until the CLOCK hand has advanced this far: one revolution, less the
+     * resolution of {@link Statistics#revolutionCount}.
      */
     public static final double RETENTION_REVOLUTIONS = 0.9;
 
