@@ -257,8 +257,8 @@ final class RowRing {
             allocateChunk();
         }
         chunkEnds[currentChunk] = writeOffset;
+        passedChunkCount += nextChunk == 0 ? chunkEnds.length - currentChunk : 1;
         currentChunk = nextChunk;
-        passedChunkCount++;
         writeOffset = 0;
         handOffset = 0;
     }
@@ -281,8 +281,9 @@ final class RowRing {
         return (location - 1) >>> chunkShift;
     }
 
+    /** Small rows fill the index before the ring. Further chunks would stay empty, so they are not committed. */
     private int getNextChunk() {
-        return (currentChunk + 1) % chunkEnds.length;
+        return (currentChunk + 1) % (index.isFull() ? chunks.length : chunkEnds.length);
     }
 
     private int getOffset(int location) {

@@ -98,6 +98,23 @@ class TrimmedRowCacheTest {
     }
 
     @Test
+    void smallRowsThatFillTheIndexCommitNoFurtherMemory() {
+        try (TrimmedRowCache cache = new TrimmedRowCache(256 << 10)) {
+            ReuseLink link = new ReuseLink(cache);
+            for (long first = 0; first < 10_000; first += 100) {
+                FeatureSnapshot snapshot =
+                        createSnapshot(1, LongStream.range(first, first + 100).toArray());
+                link.sendPayload(snapshot, ONLY_CLICKS, selectAll(100));
+            }
+            FeatureSnapshot latest =
+                    createSnapshot(1, LongStream.range(9_000, 10_000).toArray());
+            assertThat(link.sendPayload(latest, ONLY_CLICKS, NONE).stream()).isEmpty();
+            assertThat(cache.getStatistics().revolutionCount()).isGreaterThan(5);
+            assertThat(cache.getStatistics().committedBytes()).isLessThan(128 << 10);
+        }
+    }
+
+    @Test
     void rowStaysCachedForOneRevolutionAfterItsLastUse() {
         SplittableRandom random = new SplittableRandom(1);
         Map<Long, Double> lastUses = new HashMap<>();
