@@ -117,7 +117,9 @@ public final class GoodputSearch {
             if (isComplete(report) && report.requestCount() >= confirmationRequestCount) {
                 return new Result(Math.floor(rate * 10) / 10, steps, report);
             }
-            rate /= Math.pow(RESOLUTION, failureCount);
+            // A near miss takes one step down. Otherwise the steps grow, which bounds the duration of the search.
+            rate /= Math.pow(
+                    RESOLUTION, report.completeFraction() >= MARGINAL_COMPLETE_FRACTION ? 1 : failureCount + 1);
         }
     }
 

@@ -1,0 +1,75 @@
+# Checking every score without disturbing the measurement
+
+## Problem
+
+A main-job run returns 1.08 billion scores: 30,000 requests x 40 partitions x 900 candidates, about 450 million of them
+from distinct versions. A goodput search returns ten times as many. Each must equal a reference bit for bit, and the
+driver shares its cores with the cluster.
+
+All times here are thread CPU times on a 32-vCPU AMD EPYC that was shared with builds (load average 40 to 190). They
+rank the options, and overstate the cost on an idle machine.
+
+## What the driver keeps
+
+| Option | Per response | Decision |
+| --- | --- | --- |
+| Check during the run | 10 ms of CPU | More than the cluster itself should spend. |
+| Log whole responses | 155 kB | 4.6 GB per run, and 300 MB/s of disk writes at 2,000 requests per second. |
+| Log the response with each score array replaced by its CRC32C | 11 kB | Chosen. |
+
+The sizes are computed from the message layout. A CRC detects any error within one score, and misses others with
+probability 2^-32. The price is that a failure names the request and the leaf, but not the candidate.
+
+Requests are not logged. Values are pure functions of (seed, entity, generation, feature), and a request of its number.
+
+## Which row did the response mean?
+
+Revisions are random, so the checker needs a record of every write. My first plan recorded a revision when its write was
+acknowledged. That cannot work when the store is killed: a write can be applied, be read by a root, and still fail. With
+one checksum over 900 candidates, trying each possible generation is combinatorial. So the store reveals the revision on
+submission. A failed write then counts as possibly applied: its revision is valid, and it supersedes nothing.
+
+A backfill has the same problem once removed. It keeps the row's original group, whose generation is uncertain after a
+failed update. So the backfill writes that group again for any row that was ever updated.
+
+## The reference
+
+| Design | Values | 8 linear models | 6 tree models | Whole request |
+| --- | --- | --- | --- | --- |
+| One candidate at a time | 16.3 ms | 9.6 ms | 10.9 ms | 37.5 ms |
+| 64 candidates at a time, row sets as bits | 3.5 ms | 3.1 ms | 3.1 ms | 10.5 ms |
+
+I had estimated 4 ms for the first design. It dispatches on the type of each of 1,400 features for each row, and its
+branches on null and on tree splits are unpredictable. The second design does the same scalar float32 operations in the
+same order for each candidate, but dispatches once per 64 rows, and decides a split on a user feature once. Later runs
+of it took 11.1 and 13.0 ms. It uses neither the importers, the row and column formats nor the Vector API. `CheckerTest`
+compares it with the product's importer and reference scorer.
+
+## The driver
+
+| Change | Answered request | Refused request |
+| --- | --- | --- |
+| grpc-java, generated request builders, responses digested without parsing | 341 to 388 us | 269 to 288 us |
+| Requests serialized in one pass into a reused array | 287 to 330 us | 194 to 220 us |
+| Floating-point values from mantissa bits instead of a conversion | 244 to 308 us | 152 to 208 us |
+
+The first two rows are three alternating runs each. The builders were half of the Java profile, so I had expected more
+than 20 to 25%. The last row is two runs, not alternated, and is within the noise. Drawing 900 distinct Zipf candidates
+is about 45 us of what remains.
+
+When the machine was starved during a burst of 10,000 requests per second, the driver fell 6 s behind and then sent its
+backlog, which extended the overload into the next phase. A request that is already past its deadline is now counted as
+late and not sent. With the store unreachable, each response lists thousands of unscored candidates, and the driver grew
+to 3.5 GB while its log queue was bounded by count. The queue is now bounded by bytes.
+
+## Bytes per leaf
+
+The ratio's denominator is the required bytes of the requests *first routed* to a leaf, but a response names the replica
+that *answered*. Attributing by response would fail a leaf for losing hedge races, and matching scrape times to requests
+adds about one request of error per interval. Trusting the leaves' counters would let the system grade itself. So the
+counters only divide a partition's required bytes among its replicas, and the checker's own total caps their sum.
+
+## The goodput search
+
+The first search lowered the rate by 4%, then 8%, then 12% and so on after each failed confirmation. On the noisy machine
+it answered confirmations of 99.84% and 99.87% with drops of 11% and 18%. A near miss now takes a single 4% step.
