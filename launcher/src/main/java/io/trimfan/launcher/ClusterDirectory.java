@@ -63,8 +63,8 @@ record ClusterDirectory(Path path) {
     void deleteLayout() {
         try {
             MoreFiles.deleteRecursively(getStateDirectory());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException _) {
+            // The start-up failure is the error to report, and createLayout names whatever remains.
         }
     }
 
