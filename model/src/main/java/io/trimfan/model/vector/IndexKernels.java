@@ -68,13 +68,13 @@ final class IndexKernels {
         for (int part = 0; part < BITSET_SIZE; part += VECTOR_SIZE) {
             for (int bit = 0; bit < Integer.SIZE; bit++) {
                 IntVector sets = IntVector.zero(INTS);
-                for (int plane = planeCount - 1; plane >= 0; plane--) {
+                for (int plane = 0; plane < planeCount; plane++) {
                     IntVector rows =
                             IntVector.fromMemorySegment(INTS, planes, (long) plane * BITSET_SIZE + part, LITTLE_ENDIAN);
                     sets = rows.lanewise(VectorOperators.LSHR, bit)
                             .and(1)
-                            .add(sets)
-                            .add(sets);
+                            .lanewise(VectorOperators.LSHL, plane)
+                            .or(sets);
                 }
                 sets.intoArray(setByPosition, bit * INTS_PER_BITSET + part / Integer.BYTES);
             }

@@ -47,6 +47,10 @@ final class RandomModels {
         }
     }
 
+    void removeCategoryCodeInputs() {
+        inputs.removeIf(input -> input.encoding().equals(CATEGORY_CODES));
+    }
+
     LinearModel generateLinearModel() {
         List<LinearModel.Term> terms =
                 signature.getFeatures().stream().map(this::generateTerm).toList();
