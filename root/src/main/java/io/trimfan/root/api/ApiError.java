@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 record ApiError(String code, HttpStatus httpStatus, Status.Code grpcCode, String message) implements Admission {
     static final ApiError NOT_READY = ApiError.of(Code.UNAVAILABLE, "the root is not ready; retry on another root");
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(ApiError.class);
+    private static final Logger logger = LoggerFactory.getLogger(ApiError.class);
     // Messages quote the request, and gRPC clients refuse trailers over 8 KiB. A character takes up to 9 bytes there.
     private static final int MAX_MESSAGE_LENGTH = 800;
 
@@ -42,7 +42,7 @@ record ApiError(String code, HttpStatus httpStatus, Status.Code grpcCode, String
         if (Exceptions.peel(failure) instanceof TrimfanException error) {
             return of(error.getCode(), String.valueOf(error.getMessage()));
         }
-        LOGGER.error("A client call failed unexpectedly", failure);
+        logger.error("A client call failed unexpectedly", failure);
         return new ApiError(
                 "INTERNAL",
                 HttpStatus.INTERNAL_SERVER_ERROR,

@@ -7,7 +7,7 @@ import java.time.Duration;
 /** The limits of the client API. docs/limits.md lists them for users. */
 final class ApiLimits {
     static final int MAX_BODY_BYTES = 16 << 20;
-    /** The total size of the bodies of all calls in progress. */
+    /** The total size of the bodies of all calls in progress, for each role. */
     static final int MAX_BUFFERED_BYTES = 64 << 20;
     /** The candidates of one scoring request, or the entities of one write or deletion. */
     static final int MAX_ENTITY_COUNT = 20_000;

@@ -26,9 +26,6 @@ final class ClientPort implements AutoCloseable {
     private static final int BLOCKING_THREADS = 4;
     // Applies to health and reflection, which need no token. UnaryEndpoint has its own limit.
     private static final int MAX_UNAUTHENTICATED_BODY_BYTES = 64 << 10;
-    // One DATA frame per scoring request instead of three, and one WINDOW_UPDATE per 90 requests instead of 11.
-    private static final int MAX_FRAME_BYTES = 256 << 10;
-    private static final int CONNECTION_WINDOW_BYTES = 8 << 20;
     // gRPC clients reset each call that expires. Armeria's default, 400 a minute, would disconnect them under overload.
     private static final int MAX_RESETS_PER_SECOND = 20_000;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
@@ -75,14 +72,13 @@ final class ClientPort implements AutoCloseable {
                 .workerGroup(eventLoops, /* shutdownOnStop= */ true)
                 .blockingTaskExecutor(BLOCKING_THREADS)
                 .meterRegistry(new CompositeMeterRegistry()) // Without children, it discards Armeria's own meters.
+                // It would warn of each call that a client cancels. ApiError logs real failures.
+                .unloggedExceptionsReportInterval(Duration.ZERO)
                 .disableServerHeader()
                 .disableDateHeader()
                 .maxNumConnections(ApiLimits.MAX_CONNECTIONS)
                 .maxRequestLength(MAX_UNAUTHENTICATED_BODY_BYTES)
                 .idleTimeout(IDLE_TIMEOUT, /* keepAliveOnPing= */ true)
-                .http1MaxChunkSize(MAX_FRAME_BYTES)
-                .http2MaxFrameSize(MAX_FRAME_BYTES)
-                .http2InitialConnectionWindowSize(CONNECTION_WINDOW_BYTES)
                 .http2MaxStreamsPerConnection(ApiLimits.MAX_STREAMS_PER_CONNECTION)
                 .http2MaxResetFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
                 .gracefulShutdown(GracefulShutdown.builder()

@@ -8,6 +8,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -28,6 +29,11 @@ final class HttpErrorRenderer implements ServerErrorHandler {
             HttpStatus status,
             @Nullable String description,
             @Nullable Throwable cause) {
+        if (status.equals(HttpStatus.INTERNAL_SERVER_ERROR) && cause != null && !Exceptions.isStreamCancelling(cause)) {
+            ApiError error = ApiError.of(cause);
+            return AggregatedHttpResponse.of(
+                    status, MediaType.JSON, JsonCodec.formatError(error.code(), error.message()));
+        }
         String code = Ascii.toUpperCase(status.reasonPhrase()).replace(' ', '_');
         String message = requireNonNullElse(description, status.reasonPhrase());
         if (headers != null) {

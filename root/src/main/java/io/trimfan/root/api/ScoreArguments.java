@@ -30,7 +30,7 @@ record ScoreArguments(
         }
     }
 
-    /** Called before the inline features are decoded, because the count sizes their columns. */
+    /** Called before the inline features are checked against the count, which would give a less clear error. */
     static void checkCandidateCount(int candidateCount) {
         if (candidateCount == 0) {
             throw invalidArgument("'candidate_ids' requires at least one ID");
