@@ -37,7 +37,7 @@ public final class FetchDesignMeasurement {
         MGET_ON_FOUR_CONNECTIONS,
         MGET_WITHOUT_KEY_VALUES,
         PIPELINED_MGET_OF_16,
-PIPELINED_GET,
+        PIPELINED_GET,
         HASH_PER_ENTITY
     }
 
@@ -53,7 +53,8 @@ PIPELINED_GET,
                 for (Design design : Design.values()) {
                     int connectionCount = design == Design.MGET_ON_FOUR_CONNECTIONS ? connections.size() : 1;
                     String result = OpenLoop.runOperations(
-                            FETCHES_PER_SECOND, 4,
+                            FETCHES_PER_SECOND,
+                            4,
                             servers,
                             random -> fetchRows(
                                             design,
@@ -96,8 +97,10 @@ PIPELINED_GET,
                         .dispatch(
                                 CommandType.MGET, new ValueListOutput<>(CODEC), new CommandArgs<>(CODEC).addKeys(keys))
                         .thenApply(rows -> !rows.contains(null));
-            case PIPELINED_MGET_OF_16 -> sendPipeline(connection, CommandType.MGET, keys, () -> new ValueListOutput<>(CODEC)).thenApply(replies -> replies.noneMatch(rows -> rows.contains(null)));
-case PIPELINED_GET ->
+            case PIPELINED_MGET_OF_16 ->
+                sendPipeline(connection, CommandType.MGET, keys, () -> new ValueListOutput<>(CODEC))
+                        .thenApply(replies -> replies.noneMatch(rows -> rows.contains(null)));
+            case PIPELINED_GET ->
                 sendPipeline(connection, CommandType.GET, keys, () -> new ValueOutput<>(CODEC))
                         .thenApply(rows -> rows.allMatch(Objects::nonNull));
             case HASH_PER_ENTITY ->
@@ -111,7 +114,11 @@ case PIPELINED_GET ->
             CommandType type,
             byte[][] keys,
             Supplier<CommandOutput<byte[], byte[], T>> outputFactory) {
-        List<AsyncCommand<byte[], byte[], T>> commands = Lists.partition(List.of(keys), type == CommandType.MGET ? 16 : 1).stream().map(partition -> new AsyncCommand<>(new Command<>(type, outputFactory.get(), new CommandArgs<>(CODEC).addKeys(partition)))).toList();
+        List<AsyncCommand<byte[], byte[], T>> commands =
+                Lists.partition(List.of(keys), type == CommandType.MGET ? 16 : 1).stream()
+                        .map(partition -> new AsyncCommand<>(
+                                new Command<>(type, outputFactory.get(), new CommandArgs<>(CODEC).addKeys(partition))))
+                        .toList();
         connection.dispatch(commands);
         return commands.getLast().thenApply(_ -> commands.stream().map(AsyncCommand::join));
     }
