@@ -27,8 +27,8 @@ sealed interface StoreUri {
      * A Valkey or Redis server, or seed nodes of a cluster.
      *
      * @param aofDirectory the directory of the server's append-only files, which the writer then syncs itself. With
-     *     {@code appendfsync no} this is as durable as {@code appendfsync always}, and no read waits for an fsync. Off by
-     *     default, because it requires a standalone server on this machine; set it for such a server. See
+     *     {@code appendfsync no} this is as durable as {@code appendfsync always}, and no read waits for an fsync. Off
+     *     by default, because it requires a standalone server on this machine; set it for such a server. See
      *     journal/feature-store.md.
      */
     record Valkey(

@@ -19,7 +19,7 @@ public interface ColumnResolver {
     /** Reports a column whose type no feature can have. If this returns, the reader skips the column's values. */
     void rejectColumnType(int slot, String typeName);
 
-    /** Returns a form of {@code name} that ignores letter case, and whether spaces, hyphens or underscores join words. */
+    /** Returns {@code name} in lower case, with underscores in place of spaces and hyphens. */
     static String normalizeName(String name) {
         String composed = Normalizer.normalize(name.strip(), Normalizer.Form.NFC);
         return CharMatcher.whitespace()

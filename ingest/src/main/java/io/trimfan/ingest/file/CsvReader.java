@@ -81,8 +81,8 @@ final class CsvReader implements FeatureFileReader {
         return candidates.stream()
                 .max(Comparator.comparingInt(header -> header.names().size()))
                 .orElseThrow(() -> invalidArgument(
-                        "expected JSON Lines, Parquet, or CSV whose header has the column '%s' within the first %d lines;"
-                                + " --id-column selects another name",
+                        "expected JSON Lines, Parquet, or CSV whose header has the column '%s' within the first"
+                                + " %d lines; --id-column selects another name",
                         options.idColumn(), HEADER_SEARCH_LINES));
     }
 

@@ -9,11 +9,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Collections;
 import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
 import org.apache.parquet.column.ColumnReader;
@@ -113,10 +113,10 @@ final class ParquetReader implements FeatureFileReader {
                         () -> new ParquetValues(columns.get(index), columnReaders.get(index), rowCount)))
                 .toList();
         // The readers of adjacent columns share cache lines, and write to them for every value.
-List<ForkJoinTask<?>> schedule = new ArrayList<>(tasks);
-Collections.shuffle(schedule);
-ForkJoinTask.invokeAll(schedule);
-ParquetValues[] values = tasks.stream().map(ForkJoinTask::join).toArray(ParquetValues[]::new);
+        List<ForkJoinTask<?>> schedule = new ArrayList<>(tasks);
+        Collections.shuffle(schedule);
+        ForkJoinTask.invokeAll(schedule);
+        ParquetValues[] values = tasks.stream().map(ForkJoinTask::join).toArray(ParquetValues[]::new);
         Chunk chunk = new ParquetChunk(file, readRowCount + 1, rowCount, values);
         readRowCount += rowCount;
         return chunk;

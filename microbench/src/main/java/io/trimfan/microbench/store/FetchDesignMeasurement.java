@@ -25,8 +25,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Compares ways to fetch 170 rows of 1.2 KB from a scratch server. The store uses {@code MGET}. Arguments: {@code
- * redis://HOST:PORT SERVER_PID}.
+ * Compares ways to fetch 170 rows of 1.2 KB from a scratch server. The store uses {@code PIPELINED_MGET_OF_16}.
+ * Arguments: {@code redis://HOST:PORT SERVER_PID}.
  */
 public final class FetchDesignMeasurement {
     private static final ByteArrayCodec CODEC = ByteArrayCodec.INSTANCE;

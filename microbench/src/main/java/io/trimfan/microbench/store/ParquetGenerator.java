@@ -13,7 +13,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 
-/** Writes random rows in the shape of the main job's candidates, with DuckDB's defaults. Arguments: {@code FILE ROW_COUNT}. */
+/** Writes random main-job candidates with DuckDB's defaults. Arguments: {@code FILE ROW_COUNT}. */
 public final class ParquetGenerator {
     private ParquetGenerator() {}
 
