@@ -72,7 +72,7 @@ final class ScanTrees {
             tag |= split.missingGoesLeft() == comparison.matchGoesLeft() ? NULL_MATCHES : 0;
             return new NodeTable.Entry(comparison.bound(), tag, comparison.matchGoesLeft());
         }
-        predicates.add(CategoryTest.compilePredicate(split));
+        predicates.add(CategoryPredicate.compilePredicate(split));
         tag |= USES_PREDICATE | (split.missingGoesLeft() ? NULL_MATCHES : 0);
         return new NodeTable.Entry(predicates.size() - 1, tag, true);
     }

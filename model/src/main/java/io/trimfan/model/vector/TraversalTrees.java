@@ -37,7 +37,7 @@ final class TraversalTrees {
                 double threshold = Math.min(numeric.threshold(), Double.MAX_VALUE) + 0.0;
                 return new NodeTable.Entry(Double.doubleToRawLongBits(threshold), offset, false);
             }
-            return addIrregularNode(split, offset, CategoryTest.compilePredicate(split));
+            return addIrregularNode(split, offset, CategoryPredicate.compilePredicate(split));
         }
         if (node instanceof TreeNode.Leaf(double value) && Double.isFinite(value)) {
             return new NodeTable.Entry(Double.doubleToRawLongBits(value), InputMatrix.NEGATIVE_INFINITY_OFFSET, false);

@@ -5,13 +5,13 @@ import java.util.Arrays;
 import java.util.function.DoublePredicate;
 
 /** Equals {@link TreeNode.CategoricalSplit#goesLeft}, without boxing the category. */
-final class CategoryTest implements DoublePredicate {
+final class CategoryPredicate implements DoublePredicate {
     private final long smallCategoryBits;
     private final int[] sortedLargeCategories;
     private final double minValue;
     private final boolean missingGoesLeft;
 
-    private CategoryTest(TreeNode.CategoricalSplit split) {
+    private CategoryPredicate(TreeNode.CategoricalSplit split) {
         smallCategoryBits = split.categories().stream()
                 .filter(category -> category < Long.SIZE)
                 .mapToLong(category -> 1L << category)
@@ -27,7 +27,9 @@ final class CategoryTest implements DoublePredicate {
 
     /** Returns an allocation-free equivalent of {@code split::goesLeft}. */
     static DoublePredicate compilePredicate(TreeNode.Split split) {
-        return split instanceof TreeNode.CategoricalSplit categorical ? new CategoryTest(categorical) : split::goesLeft;
+        return split instanceof TreeNode.CategoricalSplit categorical
+                ? new CategoryPredicate(categorical)
+                : split::goesLeft;
     }
 
     @Override
