@@ -32,7 +32,7 @@ its fields for every value.
 
 What remains is the library's cost per value, about half of the profile. Decoding definition levels a run at a time would
 remove much of it, at the price of our own RLE decoder. Loading over existing rows runs the server's merge script for
-each, and reached 74,000 rows per second, which misses the target.
+each, and reached 69,000 to 81,000 rows per second, which misses the target.
 
 ## Order
 
