@@ -30,7 +30,7 @@ public record Frame(ByteBuf header, Payload body) {
     private static final int BODY_LENGTH_OFFSET = 6;
     private static final int BODY_CHECKSUM_OFFSET = 10;
     private static final int FIELDS_OFFSET = 14;
-    private static final int MAX_HEADER_LENGTH = 64;
+    static final int MAX_HEADER_LENGTH = 64;
 
     /** Returns an empty header, positioned for the message's fixed fields. */
     static ByteBuf allocateHeader() {
@@ -77,6 +77,22 @@ public record Frame(ByteBuf header, Payload body) {
             throw new ProtocolException("frame body of %d bytes does not match its checksum", bodyLength);
         }
         return frame;
+    }
+
+    /**
+     * Returns the frame as one buffer, which takes over both references. If the body has room before it that no other
+     * frame is using, the result is contiguous. Netty would otherwise send the header alone, which wakes the peer twice.
+     */
+    public ByteBuf joinBuffers() {
+        ByteBuf buffer = body.buffer();
+        int start = buffer.readerIndex() - header.readableBytes();
+        // The two references are the payload creator's and this frame's.
+        if (start < 0 || buffer.refCnt() > 2) {
+            return ALLOCATOR.compositeDirectBuffer(2).addComponents(true, header, buffer);
+        }
+        buffer.readerIndex(start).setBytes(start, header);
+        header.release();
+        return buffer;
     }
 
     public int getLength() {

@@ -41,6 +41,9 @@ public final class MessageCodec {
     private static final int CACHE_QUERY = 13;
     private static final int MISSING_ROWS = 14;
 
+    /** Enough for a reply of 1,000 scores. */
+    private static final int INITIAL_BODY_CAPACITY = 5_000;
+
     private MessageCodec() {}
 
     /** Returns a frame whose two buffers the caller must release. */
@@ -61,7 +64,7 @@ public final class MessageCodec {
             SignatureCodec.writeId(header, query.signatureId());
             return Frame.seal(CACHE_QUERY, header, query.keyHashes().retainView());
         }
-        ByteBuf body = Frame.ALLOCATOR.directBuffer();
+        ByteBuf body = Payload.allocateBuffer(INITIAL_BODY_CAPACITY);
         int type = writeMessage(message, header, body);
         return Frame.seal(type, header, Payload.of(body));
     }

@@ -22,13 +22,20 @@ public record Payload(ByteBuf buffer, int checksum) {
 
     /** Returns a pooled off-heap payload of {@code size} bytes, which {@code writer} fills. */
     public static Payload create(int size, Consumer<MemorySegment> writer) {
-        ByteBuf buffer = Frame.ALLOCATOR.directBuffer(checkSize(size), size).writerIndex(size);
+        ByteBuf buffer = allocateBuffer(checkSize(size));
+        buffer.writerIndex(buffer.writerIndex() + size);
         try {
             writer.accept(MemorySegment.ofBuffer(buffer.nioBuffer()));
             return of(buffer.retain());
         } finally {
             buffer.release();
         }
+    }
+
+    /** Returns an empty buffer with room for a frame header before it. */
+    static ByteBuf allocateBuffer(int capacity) {
+        int start = Frame.MAX_HEADER_LENGTH;
+        return Frame.ALLOCATOR.directBuffer(start + capacity).setIndex(start, start);
     }
 
     public static int checkSize(long size) {
@@ -50,7 +57,7 @@ public record Payload(ByteBuf buffer, int checksum) {
 
     /** Returns a payload with the same memory, which must be released separately. */
     Payload retainView() {
-        return new Payload(buffer.retainedSlice(), checksum);
+        return new Payload(buffer.retain().duplicate(), checksum);
     }
 
     public void release() {

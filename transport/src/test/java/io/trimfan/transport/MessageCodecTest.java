@@ -31,6 +31,7 @@ import io.trimfan.transport.Message.Withdrawal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -103,6 +104,24 @@ class MessageCodecTest {
     }
 
     @Test
+    void framesInFlightShareOnePayloadButNotTheirHeaders() {
+        Payload payload = Payload.create(100, segment -> segment.fill((byte) 7));
+        List<CacheQuery> queries = LongStream.range(0, 3)
+                .mapToObj(requestId -> new CacheQuery(requestId, SIGNATURE.getId(), payload))
+                .toList();
+        List<ByteBuf> frames = queries.stream()
+                .map(query -> MessageCodec.encode(query).joinBuffers())
+                .toList();
+
+        assertThat(frames)
+                .map(frame -> MessageCodec.decode(Frame.read(frame, Frame.MAX_BODY_LENGTH)))
+                .isEqualTo(queries);
+        frames.forEach(ByteBuf::release);
+        assertThat(payload.buffer().refCnt()).isOne();
+        payload.release();
+    }
+
+    @Test
     void helloDoesNotPrintItsToken() {
         assertThat(new Hello(1, 1, LEAF, "secret").toString()).contains("p0-0").doesNotContain("secret");
     }
@@ -147,12 +166,9 @@ class MessageCodecTest {
     }
 
     private static ByteBuf encodeMessage(Message message) {
-        Frame frame = MessageCodec.encode(message);
-        ByteBuf bytes = Unpooled.buffer()
-                .writeBytes(frame.header())
-                .writeBytes(frame.body().buffer());
-        frame.header().release();
-        frame.body().release();
+        ByteBuf frame = MessageCodec.encode(message).joinBuffers();
+        ByteBuf bytes = Unpooled.buffer().writeBytes(frame);
+        frame.release();
         return bytes;
     }
 }

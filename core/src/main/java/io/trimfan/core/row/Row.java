@@ -1,54 +1,64 @@
 package io.trimfan.core.row;
 
-import io.trimfan.core.Prefetch;
+import io.trimfan.core.Bytes;
 import io.trimfan.core.value.FeatureValue;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One revision of an entity: an immutable, validated view of a stored row's bytes. */
 public final class Row {
     private final long revision;
     private final GroupLayout[] layouts;
     private final byte[] bytes;
+    private final int offset;
+    private final int size;
 
-    Row(long revision, GroupLayout[] layouts, byte[] bytes) {
-        this.revision = revision;
+    Row(GroupLayout[] layouts, byte[] bytes) {
+        this(layouts, bytes, 0, bytes.length);
+    }
+
+    private Row(GroupLayout[] layouts, byte[] bytes, int offset, int size) {
+        this.revision = Bytes.getLong(bytes, offset + RowFormat.REVISION_OFFSET);
+        this.offset = offset;
+        this.size = size;
         this.layouts = layouts;
         this.bytes = bytes;
     }
 
     public static Row of(long revision, List<PackedGroup> groups) {
         GroupLayout[] layouts = groups.stream().map(PackedGroup::layout).toArray(GroupLayout[]::new);
-        return new Row(revision, layouts, RowFormat.encode(revision, groups));
+        return new Row(layouts, RowFormat.encode(revision, groups));
     }
 
-    /** Starts loading the objects of {@code rows} into the CPU cache, one level of indirection at a time. */
-    public static void prefetchRows(@Nullable Row[] rows) {
-        long sum = 0;
-        for (Row row : rows) {
-            sum += row == null ? 0 : row.revision;
-        }
-        for (Row row : rows) {
-            sum += row == null ? 0 : row.layouts.length + row.bytes.length;
-        }
-        Prefetch.consumeSum(sum);
+    /** Whether {@code other} has the same group layouts, in the same order. */
+    public boolean hasSameShape(Row other) {
+        return Arrays.equals(layouts, other.layouts);
+    }
+
+    /** Copies the {@link #getByteSize} bytes of the stored row. */
+    public void copyTo(byte[] target, int targetOffset) {
+        System.arraycopy(bytes, offset, target, targetOffset, size);
+    }
+
+    /** Returns a view of bytes that {@link #copyTo} wrote for a row of this one's shape, without validating them again. */
+    public Row viewSameShape(byte[] source, int sourceOffset, int byteSize) {
+        return new Row(layouts, source, sourceOffset, byteSize);
     }
 
     public long getRevision() {
         return revision;
     }
 
-    /** Returns the stored row, shared with this object: callers must not modify it. */
+    /** Returns the array that holds the stored row, possibly among others. Callers must not modify it. */
     public byte[] getBytes() {
         return bytes;
     }
 
     public int getByteSize() {
-        return bytes.length;
+        return size;
     }
 
     public boolean hasGroup(String groupName) {
@@ -75,7 +85,7 @@ public final class Row {
 
     /** Returns the offset of a packed group in {@link #getBytes}. */
     public int getGroupOffset(int groupIndex) {
-        return RowFormat.getGroupOffset(bytes, groupIndex);
+        return RowFormat.getGroupOffset(bytes, offset, groupIndex);
     }
 
     public List<PackedGroup> copyGroups() {
@@ -93,9 +103,9 @@ public final class Row {
     }
 
     private PackedGroup copyGroup(int groupIndex) {
-        int offset = getGroupOffset(groupIndex);
-        int end = offset + RowFormat.getGroupSize(bytes, offset);
-        return new PackedGroup(layouts[groupIndex], Arrays.copyOfRange(bytes, offset, end));
+        int start = getGroupOffset(groupIndex);
+        int end = start + RowFormat.getGroupSize(bytes, start);
+        return new PackedGroup(layouts[groupIndex], Arrays.copyOfRange(bytes, start, end));
     }
 
     @Override

@@ -21,7 +21,7 @@ public final class RowFormat {
     public static final int HEADER_SIZE = 9;
     public static final int GROUP_HEADER_SIZE = 12;
 
-    private static final int REVISION_OFFSET = 1;
+    static final int REVISION_OFFSET = 1;
 
     private RowFormat() {}
 
@@ -75,7 +75,7 @@ public final class RowFormat {
             }
             layouts[index] = layout;
         }
-        Row row = new Row(readRevision(bytes), layouts, bytes);
+        Row row = new Row(layouts, bytes);
         for (int index = 1; index < layouts.length; index++) {
             if (row.indexOfGroup(layouts[index].getGroup().name()) != index) {
                 throw new TrimfanException(Code.DATA_LOSS, "stored row has a second %s", layouts[index]);
@@ -110,8 +110,8 @@ public final class RowFormat {
         }
     }
 
-    static int getGroupOffset(byte[] bytes, int groupIndex) {
-        int offset = HEADER_SIZE + GROUP_HEADER_SIZE;
+    static int getGroupOffset(byte[] bytes, int rowOffset, int groupIndex) {
+        int offset = rowOffset + HEADER_SIZE + GROUP_HEADER_SIZE;
         for (int index = 0; index < groupIndex; index++) {
             offset = getNextOffset(bytes, offset);
         }

@@ -5,7 +5,6 @@ import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.column.Column;
 import io.trimfan.core.column.ColumnRun;
 import io.trimfan.core.row.PackedRows;
-import io.trimfan.core.row.Row;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -28,7 +27,6 @@ final class SnapshotIndex {
     SnapshotIndex(FeatureSnapshot snapshot, ColumnCache columnCache) {
         this.snapshot = snapshot;
         this.columnCache = columnCache;
-        Row.prefetchRows(snapshot.candidates().rows());
     }
 
     FeatureSnapshot getSnapshot() {

@@ -2,20 +2,17 @@ package io.trimfan.root.fetch;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
+import io.trimfan.root.fetch.RowTable.Entry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,17 +25,14 @@ public final class RowCache {
     /** How long the absence of an entity or group is believed, so that new posts and backfills show up promptly. */
     static final long MAX_ABSENCE_AGE_NANOS = SECONDS.toNanos(1);
 
-    // Random within this range, so that rows fetched together are not refreshed together.
+    // A row's ID selects its age of refresh in this range, so that rows fetched together are not refreshed together.
     private static final long MIN_REFRESH_AGE_NANOS = SECONDS.toNanos(24);
-    private static final long MAX_REFRESH_AGE_NANOS = SECONDS.toNanos(28);
-    private static final int ENTRY_OVERHEAD_BYTES = 192;
+    private static final long REFRESH_RANGE_NANOS = SECONDS.toNanos(4);
 
     private record Key(Scope scope, long id) {}
 
-    private record Entry(@Nullable Row row, long fetchedNanos, long refreshAgeNanos) {}
-
     private final RowSource source;
-    private final Cache<Key, Entry> entries;
+    private final RowTable table;
     private final ConcurrentMap<Key, PendingRow> pendingRows = new ConcurrentHashMap<>();
     private final Counter hits;
     private final Counter misses;
@@ -46,12 +40,7 @@ public final class RowCache {
 
     public RowCache(RowSource source, long capacityBytes, MeterRegistry registry) {
         this.source = source;
-        entries = Caffeine.newBuilder()
-                .maximumWeight(capacityBytes)
-                .<Key, Entry>weigher(
-                        (_, entry) -> ENTRY_OVERHEAD_BYTES + (entry.row == null ? 0 : entry.row.getByteSize()))
-                .executor(Runnable::run)
-                .build();
+        table = new RowTable(capacityBytes);
         hits = registry.counter("trimfan.root.cache.hits");
         misses = registry.counter("trimfan.root.cache.misses");
         fetchFailures = registry.counter("trimfan.root.fetch.failures");
@@ -61,19 +50,19 @@ public final class RowCache {
     public RowLookup lookUpRows(Scope scope, long[] ids, RequiredGroups groups, long nowNanos) {
         RowLookup lookup = new RowLookup(ids);
         Batch batch = new Batch(scope, groups, nowNanos);
+        @Nullable Entry[] entries = table.findEntries(scope, ids);
         for (int index = 0; index < ids.length; index++) {
-            Key key = new Key(scope, ids[index]);
-            Entry entry = entries.getIfPresent(key);
-            if (entry == null || nowNanos - entry.fetchedNanos >= MAX_AGE_NANOS) {
-                lookup.addMiss(index, batch.requestRow(key));
+            Entry entry = entries[index];
+            if (entry == null || nowNanos - entry.fetchedNanos() >= MAX_AGE_NANOS) {
+                lookup.addMiss(index, batch.requestRow(ids[index]));
                 continue;
             }
             // A row that lacks a group still serves the other partitions if its refetch fails.
-            lookup.setCachedRow(index, entry.row);
+            lookup.setCachedRow(index, entry.row());
             if (!isSufficient(entry, scope, groups, nowNanos)) {
-                lookup.addMiss(index, batch.requestRow(key));
-            } else if (nowNanos - entry.fetchedNanos >= entry.refreshAgeNanos) {
-                batch.requestRow(key);
+                lookup.addMiss(index, batch.requestRow(ids[index]));
+            } else if (nowNanos - entry.fetchedNanos() >= getRefreshAgeNanos(ids[index])) {
+                batch.requestRow(ids[index]);
             }
         }
         batch.startFetch();
@@ -84,15 +73,20 @@ public final class RowCache {
 
     public void invalidateRows(Scope scope, long[] ids) {
         for (long id : ids) {
-            Key key = new Key(scope, id);
-            pendingRows.remove(key);
-            entries.invalidate(key);
+            synchronized (table) {
+                pendingRows.remove(new Key(scope, id));
+                table.removeEntry(scope, id);
+            }
         }
     }
 
+    private static long getRefreshAgeNanos(long id) {
+        return MIN_REFRESH_AGE_NANOS + Math.unsignedMultiplyHigh(id * 0x9E37_79B9_7F4A_7C15L, REFRESH_RANGE_NANOS);
+    }
+
     private static boolean isSufficient(Entry entry, Scope scope, RequiredGroups groups, long nowNanos) {
-        return (entry.row != null && groups.isSatisfiedBy(scope, entry.row))
-                || isRecent(entry.fetchedNanos, groups, nowNanos);
+        return (entry.row() != null && groups.isSatisfiedBy(scope, entry.row()))
+                || isRecent(entry.fetchedNanos(), groups, nowNanos);
     }
 
     /** Whether a fetch began recently enough that whatever it finds absent may be treated as absent. */
@@ -115,7 +109,8 @@ public final class RowCache {
         }
 
         @CanIgnoreReturnValue
-        PendingRow requestRow(Key key) {
+        PendingRow requestRow(long id) {
+            Key key = new Key(scope, id);
             PendingRow earlier = pendingRows.get(key);
             if (earlier != null && isRecent(earlier.startNanos(), groups, startNanos)) {
                 return earlier;
@@ -141,13 +136,13 @@ public final class RowCache {
                 fetchFailures.increment();
                 result.completeExceptionally(failure);
             }
-            RandomGenerator random = new SplittableRandom(startNanos);
-            for (int index = 0; index < keys.size(); index++) {
-                Key key = keys.get(index);
-                // The removal fails if a write has invalidated the row since the fetch began.
-                if (pendingRows.remove(key, new PendingRow(result, index, startNanos)) && failure == null) {
-                    long refreshAgeNanos = random.nextLong(MIN_REFRESH_AGE_NANOS, MAX_REFRESH_AGE_NANOS);
-                    entries.put(key, new Entry(rows[index], startNanos, refreshAgeNanos));
+            synchronized (table) {
+                for (int index = 0; index < keys.size(); index++) {
+                    Key key = keys.get(index);
+                    // The removal fails if a write has invalidated the row since the fetch began.
+                    if (pendingRows.remove(key, new PendingRow(result, index, startNanos)) && failure == null) {
+                        table.putEntry(scope, key.id, new Entry(rows[index], startNanos));
+                    }
                 }
             }
         }

@@ -48,12 +48,7 @@ final class SimulatedLink implements Link {
 
     @Override
     public int send(Message message) {
-        Frame frame = MessageCodec.encode(message);
-        ByteBuf bytes = Unpooled.buffer()
-                .writeBytes(frame.header())
-                .writeBytes(frame.body().buffer());
-        frame.header().release();
-        frame.body().release();
+        ByteBuf frame = MessageCodec.encode(message).joinBuffers(); ByteBuf bytes = Unpooled.buffer().writeBytes(frame); frame.release();
         boolean corrupt = process.corruptNextFrame;
         if (corrupt) {
             process.corruptNextFrame = false;

@@ -49,8 +49,7 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     public int send(Message message) {
         Frame frame = MessageCodec.encode(message);
         int frameLength = frame.getLength();
-        var _ = channel.write(frame.header(), channel.voidPromise());
-        var _ = channel.writeAndFlush(frame.body().buffer(), channel.voidPromise());
+        var _ = channel.writeAndFlush(frame.joinBuffers(), channel.voidPromise());
         return frameLength;
     }
 
