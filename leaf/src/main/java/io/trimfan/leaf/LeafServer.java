@@ -5,7 +5,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.Topology;
-import io.trimfan.core.reuse.ReuseWarmUp;
 import io.trimfan.node.AdminServer;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.NodeOptions;
@@ -14,7 +13,6 @@ import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
-import java.net.InetAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -124,12 +122,6 @@ public final class LeafServer implements AutoCloseable {
     }
 
     private void warmUpModel(LoadedModel model) {
-        // By default, only roots on other machines send reuse payloads.
-        if (!InetAddress.getLoopbackAddress()
-                .getHostAddress()
-                .equals(node.bindAddress().getHost())) {
-            ReuseWarmUp.warmUp(model.getSignature());
-        }
         if (!model.warmUp()) {
             logger.warn("The warm-up of {} timed out, so its first requests may be slow", model.getName());
         }

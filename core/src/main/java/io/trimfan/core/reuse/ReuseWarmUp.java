@@ -3,6 +3,7 @@ package io.trimfan.core.reuse;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
@@ -14,99 +15,104 @@ import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.snapshot.Projector;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Runs the leaf's side of row reuse on synthetic rows and a temporary cache, so that the JIT compiler compiles it. */
+/**
+ * Synthetic requests that take the branches of a leaf's cache and decoder, so that the JIT compiler compiles those once
+ * for every signature. See journal/row-reuse.md.
+ */
 public final class ReuseWarmUp {
-    /** Above the 600 calls after which HotSpot optimizes a method with a hot loop. */
-    private static final int ITERATION_COUNT = 1_000;
+    /** Holds about half of the requests' rows, so that hits, misses and evictions all occur. */
+    public static final long CACHE_CAPACITY = 96 << 10;
 
     private static final int REQUEST_COUNT = 16;
-    private static final int MAX_ROW_COUNT = 100;
-    private static final int MAX_PAYLOAD_SIZE = 256 << 10;
-    private static final AtomicBoolean STARTED = new AtomicBoolean();
+    private static final int MIN_ROW_COUNT = 33;
+    private static final int ROW_COUNT_STEP = 7;
+    private static final int DISTINCT_ROW_COUNT = 30;
 
-    private record Request(MemorySegment query, MemorySegment payload) {}
+    /** A {@link RowQuery} and the reuse payload that follows it. */
+    public record Request(MemorySegment query, MemorySegment payload, int rowCount) {}
 
     private final Signature signature;
     private final Projector projector = new Projector();
     private final ReuseEncoder encoder = new ReuseEncoder();
-    private final Row[] rows;
-    private final InlineFeatures inline;
+    private final RandomValues values = new RandomValues(1, 0.85);
+    private final List<Row> rows;
 
-    ReuseWarmUp(Signature signature) {
-        this.signature = signature;
-        long rowSize = signature.getFeatures().stream()
-                .filter(feature -> feature.scope().isPerCandidate())
-                .mapToLong(Feature::getValueSize)
-                .sum();
-        List<GroupLayout> layouts = ReuseFormat.createLayouts(signature);
-        RandomValues values = new RandomValues(1, 0.9);
-        rows = Stream.generate(() -> layouts.stream()
-                        .map(layout -> PackedGroup.of(layout, values.generateValues(layout.getFeatures()))))
-                .limit(Math.clamp(MAX_PAYLOAD_SIZE / rowSize, 4, MAX_ROW_COUNT))
-                .map(groups -> Row.of(1, groups.toList()))
-                .toArray(Row[]::new);
-        InlineFeatures.Builder builder = new InlineFeatures.Builder(rows.length);
-        for (Feature feature : signature.getFeaturesExcept(Scope.CANDIDATE)) {
-            builder.addValues(
-                    feature, Collections.nCopies(builder.getRowCount(feature), values.generateValue(feature)));
+    /** The requests have {@code inlineFeatures} and synthetic candidate features. */
+    public ReuseWarmUp(List<Feature> inlineFeatures) {
+        List<Feature> features = new ArrayList<>(inlineFeatures);
+        for (ValueType type : List.of(ValueType.INT8, ValueType.FLOAT16, ValueType.FLOAT32, ValueType.INT64)) {
+            addFeatures(features, 1, type, 11, false, false);
+            addFeatures(features, type == ValueType.FLOAT32 ? 130 : 2, type, 0, false, true);
         }
-        inline = builder.build();
+        addFeatures(features, 1, ValueType.INT8, 5, false, true);
+        addFeatures(features, 1, ValueType.INT64, 0, true, true);
+        addFeatures(features, 1, ValueType.INT64, 0, true, false);
+        signature = Signature.of(features);
+        GroupLayout layout = ReuseFormat.createLayouts(signature).getFirst();
+        rows = Stream.generate(() -> PackedGroup.of(layout, values.generateValues(layout.getFeatures())))
+                .map(group -> Row.of(1, List.of(group)))
+                .limit(DISTINCT_ROW_COUNT)
+                .toList();
     }
 
-    /** Only the first call with candidate features does any work, because the compiled code serves every signature. */
-    public static void warmUp(Signature signature) {
-        if (!ReuseFormat.createLayouts(signature).isEmpty() && !STARTED.getAndSet(true)) {
-            new ReuseWarmUp(signature).decodeRequests();
-        }
+    public Signature getSignature() {
+        return signature;
     }
 
-    TrimmedRowCache.Statistics decodeRequests() {
-        List<Request> requests =
-                IntStream.range(0, REQUEST_COUNT).mapToObj(this::createRequest).toList();
-        SplittableRandom random = new SplittableRandom(1);
-        // Room for about half of the distinct rows, so that hits, misses and evictions all occur.
-        long capacity = (long) REQUEST_COUNT / 4 * rows.length * rows[0].getByteSize();
-        try (TrimmedRowCache cache = new TrimmedRowCache(Math.max(capacity, TrimmedRowCache.MIN_CAPACITY))) {
-            ReuseDecoder decoder = new ReuseDecoder(cache);
-            for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-                Request request = requests.get(random.nextInt(REQUEST_COUNT));
-                cache.findMissingRows(signature.getId(), request.query());
-                decoder.decodePayload(signature, request.payload(), rows.length);
-            }
-            return cache.getStatistics();
-        }
+    /** Returns requests to send in order, repeatedly, to a cache of {@link #CACHE_CAPACITY}. */
+    public List<Request> createRequests() {
+        return IntStream.range(0, REQUEST_COUNT).mapToObj(this::createRequest).toList();
     }
 
-    /** All requests have the same even rows, and only request 0 has them inline. */
+    /** All requests share their even rows. Only request 0, the largest, has them inline. */
     private Request createRequest(int index) {
-        long[] ids = LongStream.range(0, rows.length)
-                .map(row -> row + row % 2 * index * rows.length)
-                .toArray();
+        int rowCount = MIN_ROW_COUNT + (REQUEST_COUNT - 1 - index) * ROW_COUNT_STEP;
+        long[] ids = new long[rowCount];
+        Row[] candidates = new Row[rowCount];
         BitSet inlineRows = new BitSet();
-        IntStream.range(0, rows.length)
-                .filter(row -> index == 0 || row % 2 == 1)
-                .forEach(inlineRows::set);
-        FeatureSnapshot snapshot =
-                new FeatureSnapshot(FetchedRows.of(0, null), FetchedRows.of(ids, rows), inline, ColdStartRows.NONE);
+        for (int row = 0; row < rowCount; row++) {
+            ids[row] = (long) row * REQUEST_COUNT + (row % 2 == 0 ? 0 : index);
+            candidates[row] = rows.get(row % rows.size());
+            inlineRows.set(row, index == 0 || row % 2 == 1);
+        }
+        InlineFeatures.Builder inline = new InlineFeatures.Builder(rowCount);
+        for (Feature feature : signature.getFeaturesExcept(Scope.CANDIDATE)) {
+            inline.addValues(feature, Collections.nCopies(inline.getRowCount(feature), values.generateValue(feature)));
+        }
+        FeatureSnapshot snapshot = new FeatureSnapshot(
+                FetchedRows.of(0, null), FetchedRows.of(ids, candidates), inline.build(), ColdStartRows.NONE);
         ReusePayload payload = Objects.requireNonNull(encoder.preparePayload(projector.project(snapshot, signature)));
         Arena arena = Arena.ofAuto();
         Request request = new Request(
                 arena.allocate(RowQuery.getSize(snapshot)),
-                arena.allocate((long) payload.getSharedSize() + payload.getInlineSize(inlineRows)));
+                arena.allocate((long) payload.getSharedSize() + payload.getInlineSize(inlineRows)),
+                rowCount);
         RowQuery.write(snapshot, request.query());
         payload.writeSharedPart(request.payload());
         payload.writeInlinePart(inlineRows, request.payload().asSlice(payload.getSharedSize()));
         payload.release();
         return request;
+    }
+
+    private static void addFeatures(
+            List<Feature> features, int count, ValueType type, int dimension, boolean list, boolean nullable) {
+        for (int index = 0; index < count; index++) {
+            features.add(new Feature(
+                    "warm_up_" + features.size(),
+                    Scope.CANDIDATE,
+                    type,
+                    dimension,
+                    list,
+                    nullable,
+                    Feature.DEFAULT_GROUP));
+        }
     }
 }

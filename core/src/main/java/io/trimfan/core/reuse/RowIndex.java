@@ -1,7 +1,7 @@
 package io.trimfan.core.reuse;
 
 import io.trimfan.core.Prefetch;
-import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -12,18 +12,19 @@ import java.nio.ByteOrder;
  * and continues from the next slot if it differs.
  */
 final class RowIndex {
-    static final int SLOT_SIZE = Long.BYTES;
     static final int NO_LOCATION = 0;
+
+    private static final int SLOT_SIZE = Long.BYTES;
 
     private final ByteBuffer slots;
     private final int slotCount;
     private final long locationMask;
     private int entryCount;
 
-    RowIndex(Arena arena, int slotCount, int maxLocation) {
+    RowIndex(MemorySegment memory, int maxLocation) {
         locationMask = -1L >>> Long.numberOfLeadingZeros(maxLocation);
-        this.slotCount = slotCount;
-        slots = arena.allocate((long) slotCount * SLOT_SIZE).asByteBuffer().order(ByteOrder.nativeOrder());
+        slotCount = (int) (memory.byteSize() / SLOT_SIZE);
+        slots = memory.fill((byte) 0).asByteBuffer().order(ByteOrder.nativeOrder());
     }
 
     int getEntryCount() {

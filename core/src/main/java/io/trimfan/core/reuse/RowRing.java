@@ -5,6 +5,8 @@ import static io.trimfan.core.reuse.RowIndex.NO_LOCATION;
 
 import io.trimfan.core.Prefetch;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -34,9 +36,11 @@ final class RowRing {
     /** Bounds one insertion's time. A row is not cached if the hand meets this many referenced entries first. */
     private static final int MAX_SURVIVOR_COUNT = 128;
 
+    private static final int BLOCK_ROW_COUNT = 64;
+    private static final int MAX_ROW_PREFETCH_SIZE = 1 << 10;
     private static final int VICTIM_PREFETCH_SIZE = 16 << 10;
 
-    private final Arena arena;
+    private final MemorySegment memory;
     private final RowIndex index;
     private final long indexSize;
     private final int chunkSize;
@@ -54,12 +58,12 @@ final class RowRing {
     private int prefetchedVictimCount;
 
     RowRing(Arena arena, long capacity) {
-        this.arena = arena;
         indexSize = capacity / INDEX_FRACTION;
-        index = new RowIndex(arena, (int) (indexSize / RowIndex.SLOT_SIZE), (int) ((capacity - indexSize) / ALIGNMENT));
+        memory = HugePages.reserveMemory(arena, capacity - indexSize);
+        index = new RowIndex(HugePages.reserveMemory(arena, indexSize), (int) (memory.byteSize() / ALIGNMENT));
         chunkSize = (int) Math.min(Long.highestOneBit(capacity / MIN_CHUNK_COUNT), MAX_CHUNK_SIZE);
         chunkShift = Integer.numberOfTrailingZeros(chunkSize / ALIGNMENT);
-        chunkEnds = new int[(int) ((capacity - indexSize) / chunkSize)];
+        chunkEnds = new int[(int) (memory.byteSize() / chunkSize)];
         allocateChunk();
     }
 
@@ -136,28 +140,27 @@ final class RowRing {
         for (int row = 0; row < batch.rowCount; row++) {
             batch.locations[row] = index.findFirstLocation(batch.hashes[row]);
         }
-        prefetchEntries(batch.locations, batch.rowCount, HEADER_SIZE + expectedRowSize);
-        for (int row = 0; row < batch.rowCount; row++) {
-            if (!batch.isAvailable(row)) {
-                copyRow(tag, batch, row);
+        int prefetchSize = HEADER_SIZE + Math.min(expectedRowSize, MAX_ROW_PREFETCH_SIZE) + CACHE_LINE_SIZE;
+        for (int fromRow = 0; fromRow < batch.rowCount; fromRow += BLOCK_ROW_COUNT) {
+            int toRow = Math.min(fromRow + BLOCK_ROW_COUNT, batch.rowCount);
+            for (int offset = 0; offset < prefetchSize; offset += CACHE_LINE_SIZE) {
+                prefetchEntryLines(batch.locations, fromRow, toRow, offset);
+            }
+            for (int row = fromRow; row < toRow; row++) {
+                if (!batch.isAvailable(row)) {
+                    copyRow(tag, batch, row);
+                }
             }
         }
     }
 
-    private void prefetchEntries(int[] locations, int count, int entrySize) {
+    /** Loads one cache line of each entry. Without a branch or an inner loop, the most loads are in flight. */
+    private void prefetchEntryLines(int[] locations, int fromRow, int toRow, int offset) {
+        long lastOffset = (long) chunks.length * chunkSize - 1;
         long sum = 0;
-        // One load per entry comes first, because that loop overlaps the most TLB misses.
-        for (int row = 0; row < count; row++) {
-            if (locations[row] != NO_LOCATION) {
-                sum += getChunk(locations[row]).get(getOffset(locations[row]));
-            }
-        }
-        for (int row = 0; row < count; row++) {
-            if (locations[row] != NO_LOCATION) {
-                ByteBuffer chunk = getChunk(locations[row]);
-                int start = getOffset(locations[row]);
-                sum += touchLines(chunk, start, Math.min(start + entrySize + CACHE_LINE_SIZE, chunkSize));
-            }
+        for (int row = fromRow; row < toRow; row++) {
+            long entryOffset = (long) Math.max(locations[row] - 1, 0) * ALIGNMENT;
+            sum += memory.get(ValueLayout.JAVA_BYTE, Math.min(entryOffset + offset, lastOffset));
         }
         Prefetch.consumeSum(sum);
     }
@@ -264,7 +267,9 @@ final class RowRing {
     }
 
     private void allocateChunk() {
-        ByteBuffer chunk = arena.allocate(chunkSize).asByteBuffer().order(ByteOrder.nativeOrder());
+        ByteBuffer chunk = memory.asSlice((long) chunks.length * chunkSize, chunkSize)
+                .asByteBuffer()
+                .order(ByteOrder.nativeOrder());
         chunks = Arrays.copyOf(chunks, chunks.length + 1);
         chunks[chunks.length - 1] = chunk;
     }

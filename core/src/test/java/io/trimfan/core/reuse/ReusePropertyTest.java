@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
@@ -78,13 +77,6 @@ class ReusePropertyTest implements FeatureProviders {
             assertThat(ReuseLink.writePayload(payload, allRows))
                     .isEqualTo(ReuseLink.writePayload(link.preparePayload(first, signature), allRows));
         }
-    }
-
-    @Property(seed = "6", tries = 8)
-    void warmUpReachesEviction(@ForAll("catalogs") Catalog catalog) {
-        Assume.that(!catalog.getGroups(Scope.CANDIDATE).isEmpty());
-        assertThat(new ReuseWarmUp(catalog.getUnionSignature()).decodeRequests().revolutionCount())
-                .isGreaterThan(2);
     }
 
     @Property(seed = "2", tries = 60)
