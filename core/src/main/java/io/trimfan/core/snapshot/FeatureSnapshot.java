@@ -73,7 +73,8 @@ public record FeatureSnapshot(
     private boolean usesColdStart(Scope scope, int index, String groupName) {
         FetchedRows fetched = getRows(scope);
         Row stored = fetched.rows()[index];
-        boolean knownToLack = stored == null ? !fetched.failedIndexes().get(index) : !stored.hasGroup(groupName);
+        boolean knownToLack = (stored == null || !stored.hasGroup(groupName))
+                && !fetched.failedIndexes().get(index);
         return knownToLack && coldStart.getRow(scope).hasGroup(groupName);
     }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The outcome of fetching entities of one scope. It owns its arguments, which nobody modifies afterwards.
  *
  * @param rows a row for each ID; null if the fetch failed or the store has no such entity
- * @param failedIndexes the indexes of null rows for which the store gave no answer
+ * @param failedIndexes the indexes for which the store gave no answer. A row at such an index is an earlier copy, and
+ *     the groups that it lacks may have been written since.
  */
 @SuppressWarnings("ArrayRecordComponent") // Lists would box every ID; instances are never compared.
 public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes) {
@@ -44,9 +45,9 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
     }
 
     UnscoredReason getAbsenceReason(int index) {
-        if (rows[index] != null) {
-            return UnscoredReason.GROUP_NOT_WRITTEN;
+        if (failedIndexes.get(index)) {
+            return UnscoredReason.FETCH_FAILED;
         }
-        return failedIndexes.get(index) ? UnscoredReason.FETCH_FAILED : UnscoredReason.ENTITY_NOT_FOUND;
+        return rows[index] != null ? UnscoredReason.GROUP_NOT_WRITTEN : UnscoredReason.ENTITY_NOT_FOUND;
     }
 }

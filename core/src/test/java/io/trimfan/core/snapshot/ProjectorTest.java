@@ -93,6 +93,17 @@ class ProjectorTest {
                 .hasSize(4)
                 .startsWith(new Unscored(0, FETCH_FAILED, "age"));
         assertThat(failedUser.isColdStartUser(readers)).isFalse();
+
+        FetchedRows cached = new FetchedRows(
+                candidates.ids(),
+                candidates.rows(),
+                FetchedRows.ofFailure(candidates.ids()).failedIndexes());
+        assertThat(projectFeatures(
+                                new FeatureSnapshot(FetchedRows.of(1, null), cached, InlineFeatures.NONE, coldStart),
+                                LIKES)
+                        .getUnscored())
+                .extracting(Unscored::reason)
+                .containsExactly(FETCH_FAILED, FETCH_FAILED, FETCH_FAILED);
     }
 
     @Test

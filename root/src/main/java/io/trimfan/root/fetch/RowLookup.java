@@ -46,7 +46,7 @@ public final class RowLookup {
         for (Miss miss : misses) {
             if (miss.row.batch().state() == Future.State.SUCCESS) {
                 rows[miss.index] = miss.row.batch().resultNow()[miss.row.batchIndex()];
-            } else if (rows[miss.index] == null) {
+            } else {
                 failedIndexes.set(miss.index);
             }
         }

@@ -76,6 +76,36 @@ class RowCacheTest {
     }
 
     @Test
+    void writeDuringInsertionLeavesNoOldRow() {
+        long[] ids = LongStream.range(0, 64).toArray();
+        for (int round = 0; round < 2000; round++) {
+            fetches.clear();
+            cache.invalidateRows(Scope.CANDIDATE, ids);
+            CompletableFuture<Void> fetch = lookUpRows(0, ids).getCompletion();
+            CompletableFuture<Void> insertion = CompletableFuture.runAsync(() -> completeFetches(7));
+            while (!fetch.isDone()) {
+                Thread.onSpinWait();
+            }
+            cache.invalidateRows(Scope.CANDIDATE, ids);
+            insertion.join();
+            assertThat(lookUpRows(0, ids).getMissCount()).isEqualTo(ids.length);
+        }
+    }
+
+    @Test
+    void failedRefetchKeepsTheRowButDoesNotConfirmThatItLacksAGroup() {
+        lookUpRows(0, 1);
+        completeFetches(7);
+        RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), 0);
+        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1}, groups, RowCache.MAX_ABSENCE_AGE_NANOS);
+        fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
+
+        FetchedRows fetched = lookup.collectRows();
+        assertThat(fetched.getRevision(0)).isEqualTo(7);
+        assertThat(fetched.failedIndexes().get(0)).isTrue();
+    }
+
+    @Test
     void scopesDoNotShareRows() {
         lookUpRows(0, 1);
         completeFetches(7);
