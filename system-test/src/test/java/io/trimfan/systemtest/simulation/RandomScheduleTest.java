@@ -1,5 +1,6 @@
 package io.trimfan.systemtest.simulation;
 
+import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -26,12 +27,20 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class RandomScheduleTest {
     private static final int SCHEDULE_COUNT = Integer.getInteger("simulation.count", 3000);
     private static final int STEP_COUNT = 5;
+    /** Shares no factor with the intervals of the fault levels and replica counts, so it samples all of them. */
+    private static final int STEADY_STATE_SEED_INTERVAL = 43;
 
     private enum FaultLevel {
         NONE,
         /** Only each partition's first replica fails, so every response must still be complete. */
         ONE_REPLICA,
         ANY_NODE
+    }
+
+    private record LeafBytes(double received, double required) {
+        static LeafBytes of(SimulatedCluster.Leaf leaf) {
+            return new LeafBytes(leaf.meters().counter("trimfan.leaf.received.bytes").count(), leaf.meters().counter("trimfan.leaf.required.bytes").count());
+        }
     }
 
     @Test
@@ -61,6 +70,9 @@ class RandomScheduleTest {
             runFaults(cluster, level);
             repairFaults(cluster);
             checkRollback(cluster);
+            if (seed % STEADY_STATE_SEED_INTERVAL == 0) {
+                checkSteadyState(cluster);
+            }
             return cluster.results;
         }
     }
@@ -163,11 +175,19 @@ class RandomScheduleTest {
         // A window this short cannot average out a saved-up hedge or trial of row reuse, so it gives cause for neither.
         cluster.hasLargeRequests = false;
         cluster.forEachProcess(process -> process.hasStragglers = false);
-        double sentBytes = -cluster.sumRootCounters("trimfan.root.sent.bytes");
-        double requiredBytes = -cluster.sumRootCounters("trimfan.root.required.bytes");
-        List<ScoreResult> results = cluster.runTraffic(200);
-        sentBytes += cluster.sumRootCounters("trimfan.root.sent.bytes");
-        requiredBytes += cluster.sumRootCounters("trimfan.root.required.bytes");
+        checkVersionsAndBytes(cluster, 200);
+    }
+
+    /** Checks promise 4 with stragglers and row reuse, on whatever budgets and caches the schedule has left. */
+    private static void checkSteadyState(SimulatedCluster cluster) {
+        cluster.hasLargeRequests = true;
+        cluster.forEachProcess(process -> process.hasStragglers = true);
+        checkVersionsAndBytes(cluster, 30_000);
+    }
+
+    private static void checkVersionsAndBytes(SimulatedCluster cluster, long millis) {
+        Map<String, LeafBytes> initialBytes = Map.copyOf(Maps.transformValues(cluster.leaves, LeafBytes::of));
+        List<ScoreResult> results = cluster.runTraffic(millis);
 
         Map<String, Deployment> deployments = cluster.registry.getState().deployments();
         assertThat(results)
@@ -176,7 +196,20 @@ class RandomScheduleTest {
                 .flatExtracting(ScoreResult::results)
                 .allMatch(result ->
                         result.version().equals(deployments.get(result.model()).selectVersion(result.leafId())));
-        assertThat(sentBytes).isLessThanOrEqualTo(1.1 * requiredBytes);
+
+        double excessBytes = 0;
+        for (String leafId : cluster.leaves.keySet()) {
+            LeafBytes bytes = LeafBytes.of(cluster.leaves.get(leafId));
+            double received = bytes.received - initialBytes.get(leafId).received;
+            double required = bytes.required - initialBytes.get(leafId).required;
+            excessBytes += received - 1.1 * required;
+            long requestCount = results.stream().flatMap(result -> result.results().stream()).filter(result -> result.leafId().equals(leafId)).count();
+            // The bound applies from a mean of 1 KB, which requests with no scorable candidate can undercut.
+            if (required >= 1000.0 * requestCount) {
+                assertThat(received).as("bytes to %s in %d ms", leafId, millis).isLessThanOrEqualTo(1.1 * required);
+            }
+        }
+        assertThat(excessBytes).as("bytes above the bound, over all leaves").isNotPositive();
     }
 
     private static List<String> describeResults(List<ScoreResult> results) {
