@@ -149,12 +149,15 @@ public final class ModelManager {
     }
 
     private void startLoad(ModelVersion name, long retryDelayNanos) {
+        long loadEpoch = epoch;
         var _ = loader.loadModel(name)
                 .whenComplete((model, failure) -> scheduler.execute(() -> {
                     if (failure == null) {
                         pendingLoads.remove(name);
                         loadErrors.remove(name);
-                        loadedModels.put(name, model);
+                        if (loadEpoch == epoch) {
+                            loadedModels.put(name, model);
+                        }
                     } else {
                         recordFailure(
                                 name,

@@ -208,6 +208,7 @@ final class FanOut {
 
     private void stop() {
         finished = true;
+        calls.forEach(PartitionCall::abandonAttempts);
         payloads.releasePayloads();
         context.metrics().recordStage(Stage.PROJECTION, payloads.getBuildNanos());
         context.metrics().recordBytes(sentBytes, requiredBytes, payloads.measureStoredBytes() * calls.size());

@@ -102,6 +102,14 @@ final class PartitionCall {
         }
     }
 
+    void abandonAttempts() {
+        for (Attempt attempt : attempts) {
+            if (attempt.pending) {
+                attempt.connection.abandonAttempt(attempt);
+            }
+        }
+    }
+
     private void sendAttempt(LeafConnection connection, AttemptKind kind, Signature signature, boolean untrimmed) {
         if (!fanOut.prepareSend()) {
             return;
@@ -117,11 +125,9 @@ final class PartitionCall {
                 return false;
             }
         }
-        String model = target.requiredModel();
         return attempts.size() < MAX_ATTEMPT_COUNT
-                && (model == null
-                        || model.equals(
-                                requireNonNull(connection.getAnnouncement()).model()));
+                && target.acceptsModel(
+                        requireNonNull(connection.getAnnouncement()).model());
     }
 
     private @Nullable Attempt findLatestPendingAttempt() {
@@ -184,7 +190,10 @@ final class PartitionCall {
         @Override
         public void onReply(ScoreReply reply, Signature modelSignature) {
             pending = false;
-            if (!isDone()) {
+            if (!target.acceptsModel(reply.model())) {
+                // The partition was reassigned while the frame was on its way.
+                onFailure(Reason.UNAVAILABLE);
+            } else if (!isDone()) {
                 result = transfer.getContent()
                         .createResult(target.partition(), connection.getLeafId(), reply, modelSignature);
                 fanOut.getContext()

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 record PartitionTarget(
         String partition, boolean hasModel, @Nullable String requiredModel) {
+    boolean acceptsModel(String model) {
+        return requiredModel == null || requiredModel.equals(model);
+    }
+
     /** Returns the partitions that {@code query} asks for, from the topology and never from the live leaves. */
     static List<PartitionTarget> resolveTargets(ScoreQuery query, Topology topology) {
         Map<String, PartitionTarget> targets = new LinkedHashMap<>();

@@ -5,7 +5,7 @@ import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.transport.Message.ScoreReply;
 import java.util.BitSet;
 
-/** Receives the outcome of one frame. Exactly one method is called, on the lane's thread. */
+/** Receives the outcome of one frame. Unless it is abandoned, exactly one method is called, on the lane's thread. */
 public interface AttemptListener {
     /** Returns when the attempt that the frame belongs to began. */
     long getStartNanos();

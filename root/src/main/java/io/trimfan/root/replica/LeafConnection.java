@@ -1,6 +1,7 @@
 package io.trimfan.root.replica;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -47,7 +48,13 @@ public final class LeafConnection implements LinkListener {
     /** The row count of a cache query, which no score reply can match. */
     private static final int NO_SCORES = -1;
 
-    private record PendingRequest(long requestId, Signature signature, int rowCount, AttemptListener listener) {}
+    private record PendingRequest(
+            long requestId, Signature signature, int rowCount, long expiryNanos, AttemptListener listener) {
+        PendingRequest toAbandoned() {
+            return new PendingRequest(
+                    requestId, signature, rowCount, expiryNanos, new AbandonedAttempt(listener.getStartNanos()));
+        }
+    }
 
     private final LaneContext context;
     private final LeafIdentity identity;
@@ -97,13 +104,23 @@ public final class LeafConnection implements LinkListener {
     /** Returns the number of bytes sent. */
     public int sendRequest(ScoreRequest request, Signature payloadSignature, AttemptListener listener) {
         hedgeBudget.recordFirstAttempt(request.requiredBytes());
+        long expiryNanos = request.sentNanos() + MICROSECONDS.toNanos(request.timeoutMicros());
         return sendAndWait(
-                request, new PendingRequest(request.requestId(), payloadSignature, request.rowCount(), listener));
+                request,
+                new PendingRequest(request.requestId(), payloadSignature, request.rowCount(), expiryNanos, listener));
     }
 
     /** Returns the number of bytes sent. */
     public int sendQuery(CacheQuery query, Signature signature, AttemptListener listener) {
-        return sendAndWait(query, new PendingRequest(query.requestId(), signature, NO_SCORES, listener));
+        return sendAndWait(query, new PendingRequest(query.requestId(), signature, NO_SCORES, 0, listener));
+    }
+
+    /** Drops the reference to {@code listener}, so that a silent leaf does not keep answered requests in memory. */
+    public void abandonAttempt(AttemptListener listener) {
+        for (int count = pendingRequests.size(); count > 0; count--) {
+            PendingRequest request = pendingRequests.removeFirst();
+            pendingRequests.addLast(request.listener.equals(listener) ? request.toAbandoned() : request);
+        }
     }
 
     public ReuseBudget getReuseBudget() {
@@ -225,13 +242,7 @@ public final class LeafConnection implements LinkListener {
                 latestSignature = mismatch.requiredSignature();
                 removeRequest(mismatch.requestId()).listener.onSignatureMismatch(mismatch.requiredSignature());
             }
-            case Rejection rejection -> {
-                context.metrics().recordRejection(rejection.reason());
-                boolean expired = rejection.reason() == RejectionReason.EXPIRED;
-                removeRequest(rejection.requestId())
-                        .listener
-                        .onFailure(expired ? Reason.DEADLINE_EXCEEDED : Reason.UNAVAILABLE);
-            }
+            case Rejection rejection -> handleRejection(rejection);
             case Ping ping -> {
                 pingPending = false;
                 health.recordProbe(lastActivityNanos - ping.sentNanos(), lastActivityNanos);
@@ -308,6 +319,20 @@ public final class LeafConnection implements LinkListener {
         pendingRequests.removeFirst();
         health.recordReply(lastActivityNanos - request.listener.getStartNanos());
         request.listener.onReply(reply, expected);
+    }
+
+    private void handleRejection(Rejection rejection) {
+        context.metrics().recordRejection(rejection.reason());
+        boolean expired = rejection.reason() == RejectionReason.EXPIRED;
+        if (expired && lastActivityNanos - getOldestRequest(rejection.requestId()).expiryNanos < 0) {
+            // A clock has stepped, as when a machine is suspended. The leaf measures the offset anew on each
+            // connection.
+            close(new IOException("the leaf rejected a request as expired before its timeout"));
+        } else {
+            removeRequest(rejection.requestId())
+                    .listener
+                    .onFailure(expired ? Reason.DEADLINE_EXCEEDED : Reason.UNAVAILABLE);
+        }
     }
 
     private PendingRequest removeRequest(long requestId) {

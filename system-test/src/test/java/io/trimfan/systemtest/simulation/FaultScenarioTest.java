@@ -1,21 +1,34 @@
 package io.trimfan.systemtest.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.deployment.ClusterState;
+import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.reuse.TrimmedRowCache;
+import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
+import io.trimfan.leaf.LoadedModel;
+import io.trimfan.leaf.ModelManager;
 import io.trimfan.leaf.ModelVersion;
+import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.transport.LeafIdentity;
+import io.trimfan.transport.Message.DesiredState;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -81,6 +94,71 @@ class FaultScenarioTest {
         assertThat(cluster.sumRootCounters("trimfan.root.resends")).isOne();
         assertThat(cluster.results.getLast()).matches(CheckedRequest::isComplete);
         assertThat(cluster.results.getLast().results().getLast().version()).isEqualTo(stableVersion);
+    }
+
+    @Test
+    void clockStepDoesNotExpireLaterRequests() {
+        cluster.runTraffic(500);
+        cluster.leaves.values().forEach(leaf -> leaf.process().advanceClockMillis(1000));
+        cluster.runTraffic(1000);
+        assertThat(cluster.runTraffic(1000)).allMatch(CheckedRequest::isComplete);
+    }
+
+    @Test
+    void reassignedPartitionDoesNotAnswerForItsPreviousModel() {
+        cluster.getLeafProcess("p1-0").isolateMillis(2000);
+        cluster.getLeafProcess("p1-1").isolateMillis(2000);
+        CompletableFuture<ScoreResult> result = scoreModel("click", Duration.ofSeconds(8));
+        cluster.registry.assignModel("share", List.of("p1"));
+        cluster.events.advanceMillis(8000);
+
+        assertThat(result.join().results()).extracting(PartitionResult::model).containsExactly("click");
+        assertThat(result.join().missingPartitions()).containsExactly(new MissingPartition("p1", Reason.UNAVAILABLE));
+    }
+
+    @Test
+    void silentLeafRetainsNoAnsweredRequest() {
+        cluster.getLeafProcess("p1-0").pauseMillis(8000);
+        cluster.getLeafProcess("p1-1").pauseMillis(8000);
+        CompletableFuture<WeakReference<ScoreResult>> result =
+                scoreModel("click", ScoreQuery.DEFAULT_TIMEOUT).thenApply(WeakReference::new);
+        cluster.events.advanceMillis(1000);
+
+        await().until(() -> {
+            System.gc();
+            return result.resultNow().refersTo(null);
+        });
+    }
+
+    private CompletableFuture<ScoreResult> scoreModel(String model, Duration timeout) {
+        ScoringEngine engine = cluster.roots.getFirst().engine();
+        return engine.score(
+                new ScoreQuery(1, new long[] {1}, InlineFeatures.NONE, timeout, List.of(), List.of(model)),
+                engine.tryAdmit());
+    }
+
+    @Test
+    void artifactRequestedInEarlierEpochTakesNoTraffic() {
+        List<CompletableFuture<LoadedModel>> loads = new ArrayList<>();
+        ModelManager models = new ModelManager(
+                new LeafIdentity(SimulatedRegistry.CLUSTER_ID, "p2", "p2-9"), cluster.getLeafProcess("p2-0"), _ -> {
+                    loads.add(new CompletableFuture<>());
+                    return loads.getLast();
+                });
+        ClusterState state = cluster.registry.getState();
+        Deployment deployment = state.deployments().get("share");
+        models.updateDesiredState(new DesiredState(state.topology(), deployment));
+        models.updateDesiredState(new DesiredState(state.topology(), deployment.withEpoch(2)));
+        cluster.events.advanceMillis(1);
+
+        ModelVersion name = new ModelVersion("share", deployment.stableVersion());
+        loads.getFirst().complete(new LoadedModel(name, cluster.registry.getArtifact(name)));
+        cluster.events.advanceMillis(1);
+        assertThat(models.getState().activeModel()).isNull();
+
+        loads.getLast().complete(new LoadedModel(name, cluster.registry.getArtifact(name)));
+        cluster.events.advanceMillis(1);
+        assertThat(models.getState().activeModel()).isSameAs(loads.getLast().join());
     }
 
     @Test

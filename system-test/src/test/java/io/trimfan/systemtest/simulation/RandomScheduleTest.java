@@ -1,8 +1,8 @@
 package io.trimfan.systemtest.simulation;
 
-import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
@@ -39,7 +39,9 @@ class RandomScheduleTest {
 
     private record LeafBytes(double received, double required) {
         static LeafBytes of(SimulatedCluster.Leaf leaf) {
-            return new LeafBytes(leaf.meters().counter("trimfan.leaf.received.bytes").count(), leaf.meters().counter("trimfan.leaf.required.bytes").count());
+            return new LeafBytes(
+                    leaf.meters().counter("trimfan.leaf.received.bytes").count(),
+                    leaf.meters().counter("trimfan.leaf.required.bytes").count());
         }
     }
 
@@ -203,7 +205,10 @@ class RandomScheduleTest {
             double received = bytes.received - initialBytes.get(leafId).received;
             double required = bytes.required - initialBytes.get(leafId).required;
             excessBytes += received - 1.1 * required;
-            long requestCount = results.stream().flatMap(result -> result.results().stream()).filter(result -> result.leafId().equals(leafId)).count();
+            long requestCount = results.stream()
+                    .flatMap(result -> result.results().stream())
+                    .filter(result -> result.leafId().equals(leafId))
+                    .count();
             // The bound applies from a mean of 1 KB, which requests with no scorable candidate can undercut.
             if (required >= 1000.0 * requestCount) {
                 assertThat(received).as("bytes to %s in %d ms", leafId, millis).isLessThanOrEqualTo(1.1 * required);

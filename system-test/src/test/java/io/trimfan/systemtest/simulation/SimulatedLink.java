@@ -48,7 +48,9 @@ final class SimulatedLink implements Link {
 
     @Override
     public int send(Message message) {
-        ByteBuf frame = MessageCodec.encode(message).joinBuffers(); ByteBuf bytes = Unpooled.buffer().writeBytes(frame); frame.release();
+        ByteBuf frame = MessageCodec.encode(message).joinBuffers();
+        ByteBuf bytes = Unpooled.buffer().writeBytes(frame);
+        frame.release();
         boolean corrupt = process.corruptNextFrame;
         if (corrupt) {
             process.corruptNextFrame = false;

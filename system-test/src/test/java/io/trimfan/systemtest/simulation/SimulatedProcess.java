@@ -23,7 +23,7 @@ final class SimulatedProcess implements Scheduler {
     boolean corruptNextFrame;
 
     private final EventQueue events;
-    private final long clockOffsetNanos;
+    private long clockOffsetNanos;
     private final Queue<Runnable> runQueue = new ArrayDeque<>();
     private long resumeNanos;
     private long reconnectNanos;
@@ -37,6 +37,11 @@ final class SimulatedProcess implements Scheduler {
     void pauseMillis(long millis) {
         resumeNanos = events.getNanoTime() + MILLISECONDS.toNanos(millis);
         events.scheduleAt(resumeNanos, this::runTasks);
+    }
+
+    /** Steps this process's clock forward, as its peers see it when their own machines were suspended. */
+    void advanceClockMillis(long millis) {
+        clockOffsetNanos += MILLISECONDS.toNanos(millis);
     }
 
     /** Holds back traffic in both directions, as TCP does across a network partition. */

@@ -122,6 +122,10 @@ final class SimulatedRegistry {
                 model,
                 Deployment.of(model, publishVersion(model, List.of()), 1, createRequest())
                         .withoutHistory());
+        assignModel(model, partitions);
+    }
+
+    void assignModel(String model, List<String> partitions) {
         topology = topology.addPartitions(partitions).assignModel(model, partitions);
         notifyWatchers();
     }
