@@ -18,13 +18,24 @@ public final class Projector {
     private long projectionCount;
 
     /** Returns a projection whose payload can be measured and written until the next call. */
-    @SuppressWarnings("ReferenceEquality") // One request has one snapshot object; comparing content would be slow.
     public Projection project(FeatureSnapshot snapshot, Signature signature) {
-        if (index == null || index.getSnapshot() != snapshot) {
+        if (index == null || !isLatest(snapshot)) {
             columnCache.invalidateColumns();
             index = new SnapshotIndex(snapshot, columnCache);
         }
         long sequenceNumber = ++projectionCount;
         return new Projection(index, plans.getValue(signature), () -> projectionCount == sequenceNumber);
+    }
+
+    /** Drops the references to {@code snapshot}, whose rows may be views that keep much larger arrays in memory. */
+    public void releaseSnapshot(FeatureSnapshot snapshot) {
+        if (isLatest(snapshot)) {
+            index = null;
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // One request has one snapshot object; comparing content would be slow.
+    private boolean isLatest(FeatureSnapshot snapshot) {
+        return index != null && index.getSnapshot() == snapshot;
     }
 }

@@ -108,6 +108,7 @@ final class PayloadFactory {
         releaseLatestPayload();
         reusableRows.values().forEach(reusable -> reusable.rows.release());
         reusableRows.clear();
+        lane.projector().releaseSnapshot(snapshot);
         if (query != null) {
             query.release();
             query = null;

@@ -9,6 +9,7 @@ import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.reuse.TrimmedRowCache;
+import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
@@ -117,16 +118,16 @@ class FaultScenarioTest {
     }
 
     @Test
-    void silentLeafRetainsNoAnsweredRequest() {
+    void neitherSilentLeafNorIdleLaneRetainsAnsweredRequest() {
         cluster.getLeafProcess("p1-0").pauseMillis(8000);
         cluster.getLeafProcess("p1-1").pauseMillis(8000);
-        CompletableFuture<WeakReference<ScoreResult>> result =
-                scoreModel("click", ScoreQuery.DEFAULT_TIMEOUT).thenApply(WeakReference::new);
+        CompletableFuture<WeakReference<FeatureSnapshot>> snapshot = scoreModel("click", ScoreQuery.DEFAULT_TIMEOUT)
+                .thenApply(result -> new WeakReference<>(result.snapshot()));
         cluster.events.advanceMillis(1000);
 
         await().until(() -> {
             System.gc();
-            return result.resultNow().refersTo(null);
+            return snapshot.resultNow().refersTo(null);
         });
     }
 
