@@ -63,8 +63,12 @@ public final class GroupTransposer implements ColumnSource {
         for (int fromRow = 0; fromRow < rowCount; fromRow += BLOCK_ROW_COUNT) {
             int toRow = Math.min(fromRow + BLOCK_ROW_COUNT, rowCount);
             long sum = 0;
+            // touchRow waits for a row's size, so a loop of independent loads reads the sizes first.
             for (int row = fromRow; row < toRow; row++) {
                 cursors[row] = rows.offsets()[row] + layout.prefixSize;
+                sum += RowFormat.getGroupSize(rows.arrays()[row], rows.offsets()[row]);
+            }
+            for (int row = fromRow; row < toRow; row++) {
                 sum += rows.touchRow(row);
             }
             Prefetch.consumeSum(sum);
