@@ -1,0 +1,82 @@
+package io.trimfan.systemtest.promises;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.trimfan.systemtest.promises.History.Rollout;
+import io.trimfan.systemtest.promises.History.Version;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Publishes and rolls out models with the command line, and records what each command confirmed. */
+record Operator(Cluster cluster, History history, long seed) {
+    void publishVersion(String model, String version, String... featureNames) {
+        LinearModel content = LinearModel.of(Set.of(featureNames), new SplittableRandom(seed ^ version.hashCode()));
+        JsonNode output = cluster.runCommand(
+                "model publish %s --version %s".formatted(model, version),
+                cluster.writeJsonFile(version + ".json", content.toJson()));
+        history.versions()
+                .put(version, new Version(output.required("signature_id").asText(), content));
+    }
+
+    void deployModel(String model, String version, String partitions) {
+        changeDeployment(
+                model, "model deploy --version %s --partitions %s".formatted(version, partitions), version, null);
+    }
+
+    /** Skips the backfill check, because entities whose last change failed are never backfilled. */
+    void startCanary(String model, String version, int percent) {
+        changeDeployment(
+                model,
+                "rollout start --force --version %s --percent %d".formatted(version, percent),
+                history.getRollouts(model).getLast().stableVersion(),
+                version);
+    }
+
+    void promoteCanary(String model) {
+        changeDeployment(
+                model, "rollout promote", history.getRollouts(model).getLast().canaryVersion(), null);
+    }
+
+    void rollBackCanary(String model) {
+        changeDeployment(
+                model, "rollout rollback", history.getRollouts(model).getLast().stableVersion(), null);
+    }
+
+    /** Rolls back while {@code leaf} is paused. The command must name that leaf, and say that the change is saved. */
+    void rollBackWithoutLeaf(String model, String leaf) {
+        long startNanos = System.nanoTime();
+        Cluster.CommandResult result = cluster.tryCommand("rollout rollback --timeout 1s " + model);
+        if (result.exitCode() == 0
+                || !result.error().contains("saved")
+                || !result.error().contains(leaf)) {
+            throw new IllegalStateException("a rollback without %s gave %s".formatted(leaf, result));
+        }
+        String stableVersion = history.getRollouts(model).getLast().stableVersion();
+        history.rollouts().add(new Rollout(model, startNanos, System.nanoTime(), stableVersion, null, List.of()));
+    }
+
+    void rollBackToVersion(String model, String version) {
+        changeDeployment(model, "rollout rollback --to " + version, version, null);
+    }
+
+    /** Whether the registry lists the model's confirmed changes, and no others. */
+    boolean isHistoryIntact(String model) {
+        List<Long> reasons = cluster.runCommand("rollout history " + model).findValuesAsText("reason").stream()
+                .map(Long::valueOf)
+                .sorted()
+                .toList();
+        return reasons.equals(
+                history.getRollouts(model).stream().map(Rollout::startNanos).toList());
+    }
+
+    private void changeDeployment(String model, String command, String stableVersion, String canaryVersion) {
+        long startNanos = System.nanoTime();
+        JsonNode output = cluster.runCommand("%s %s --reason=%d".formatted(command, model, startNanos));
+        List<String> canaryLeaves = output.required("canary_leaves")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList();
+        history.rollouts()
+                .add(new Rollout(model, startNanos, System.nanoTime(), stableVersion, canaryVersion, canaryLeaves));
+    }
+}

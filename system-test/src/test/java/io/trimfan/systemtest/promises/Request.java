@@ -1,0 +1,77 @@
+package io.trimfan.systemtest.promises;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A scoring request.
+ *
+ * @param selector the request's {@code partitions} or {@code models} field, if it has one
+ * @param inlineSeeds by feature name; a candidate's value comes from the seed plus the candidate's index
+ */
+record Request(
+        long userId,
+        List<Long> candidateIds,
+        Map<String, List<String>> selector,
+        List<String> expectedPartitions,
+        Map<String, Long> inlineSeeds) {
+    static final int USER_COUNT = 200;
+    static final int CANDIDATE_COUNT = 3000;
+    static final Map<String, String> MODEL_BY_PARTITION = Map.of("p0", "click", "p1", "click", "p2", "share");
+
+    static Request generateRequest(RandomGenerator random) {
+        int candidateCount = random.nextInt(5) == 0 ? random.nextInt(1, 32) : random.nextInt(32, 80);
+        List<Long> candidateIds = Stream.generate(() -> drawId(CANDIDATE_COUNT, random))
+                .limit(candidateCount)
+                .toList();
+        Map<String, Long> inlineSeeds = new HashMap<>(Map.of("hour", random.nextLong()));
+        if (random.nextInt(50) != 0) {
+            inlineSeeds.put("affinity", random.nextLong());
+        }
+        if (random.nextInt(20) == 0) {
+            inlineSeeds.put(random.nextBoolean() ? "like_count" : "age", random.nextLong());
+        }
+        long userId = random.nextInt(USER_COUNT);
+        return switch (random.nextInt(10)) {
+            case 0 ->
+                new Request(userId, candidateIds, Map.of("models", List.of("click")), List.of("p0", "p1"), inlineSeeds);
+            case 1 ->
+                new Request(
+                        userId,
+                        candidateIds,
+                        Map.of("partitions", List.of("p2", "p1")),
+                        List.of("p1", "p2"),
+                        inlineSeeds);
+            default -> new Request(userId, candidateIds, Map.of(), List.of("p0", "p1", "p2"), inlineSeeds);
+        };
+    }
+
+    /** Favors low IDs, so that some rows are always cached and others rarely. */
+    static long drawId(int entityCount, RandomGenerator random) {
+        return (long) (entityCount * Math.pow(random.nextDouble(), 2));
+    }
+
+    String toBody(int deadlineMillis) {
+        Map<String, Object> features = new HashMap<>();
+        for (Feature feature : Feature.ALL) {
+            Long seed = inlineSeeds.get(feature.name());
+            if (seed != null) {
+                features.put(
+                        feature.name(),
+                        feature.isPerCandidate()
+                                ? IntStream.range(0, candidateIds.size())
+                                        .mapToObj(index -> feature.generateJsonValue(seed + index))
+                                        .toList()
+                                : feature.generateJsonValue(seed));
+            }
+        }
+        Map<String, Object> body = new HashMap<>(selector);
+        body.putAll(Map.of(
+                "user_id", userId, "candidate_ids", candidateIds, "deadline_ms", deadlineMillis, "features", features));
+        return JsonText.toText(body);
+    }
+}

@@ -1,0 +1,241 @@
+package io.trimfan.systemtest.promises;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.trimfan.systemtest.promises.History.ByteWindow;
+import io.trimfan.systemtest.promises.History.Outage;
+import io.trimfan.systemtest.promises.Promise.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The sequence of rollouts and faults. */
+final class Scenario {
+    private static final List<String> REGISTRY_MEMBERS = List.of("registry-1", "registry-2", "registry-3");
+
+    /** Longer than a registry session, and than the silence after which a root closes a connection. */
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(12);
+
+    private static final Duration SHORT_PAUSE = Duration.ofSeconds(3);
+
+    /** Enough for a burst of hedges to be a small share of a leaf's bytes. */
+    private static final int BYTE_WINDOW_REQUEST_COUNT = 600;
+
+    private final Cluster cluster;
+    private final History history;
+    private final Options options;
+    private final FeatureWriter writer;
+    private final Operator operator;
+    private final Load load;
+    private final Map<String, String> adminAddressByLeaf = new TreeMap<>();
+    private final List<Violation> violations = new ArrayList<>();
+
+    Scenario(Cluster cluster, History history, Options options) {
+        this.cluster = cluster;
+        this.history = history;
+        this.options = options;
+        writer = new FeatureWriter(cluster, history, new SplittableRandom(options.seed()));
+        operator = new Operator(cluster, history, options.seed());
+        load = new Load(cluster, history, writer, options);
+    }
+
+    /** Fills the history, and returns the violations that commands and metrics showed. */
+    List<Violation> runPhases() {
+        setUpCluster();
+        // The client's own JVM is cold, so this phase is checked for everything but time.
+        runPhase(
+                "warm-up and root restart",
+                () -> recordOutage(Cluster.ROOTS, () -> cluster.restartNode(Cluster.REUSE_ROOT)));
+        runPhase("rollouts on a new group", this::rollOutNewGroup);
+        measureBytes("bytes after rollback, reuse off", Cluster.PLAIN_ROOT);
+        runPhase("replica faults in a rollout", this::failReplicas);
+        runPhase("partition faults", this::failPartitions);
+        runPhase("store faults", this::failStore);
+        runPhase("registry faults", this::failRegistry);
+        runPhase("root faults in a rollback", this::failRoots);
+        measureBytes("bytes after rollback, reuse on", Cluster.REUSE_ROOT);
+        return violations;
+    }
+
+    private void setUpCluster() {
+        // Both caches are smaller than the data, so rows are evicted and fetched throughout.
+        List<String> startOptions = new ArrayList<>(List.of(
+                "--partitions=3",
+                "--replicas=2",
+                "--roots=2",
+                "--feature-store=valkey",
+                "--cache-megabytes=3",
+                "--leaf-option=row-cache-megabytes=1"));
+        startOptions.addAll(options.clusterOptions());
+        cluster.startNodes(startOptions);
+        applyCatalog(feature -> !feature.group().equals(Feature.ADDED_GROUP));
+        runConcurrently(
+                () -> operator.publishVersion(
+                        "click", "c1", "age", "interests", "hour", "embedding", "tag_ids", "like_count", "affinity"),
+                // Reads no candidate group without a cold-start row, so it scores unknown candidates too.
+                () -> operator.publishVersion("share", "s1", "followed_ids", "ctr", "daily_views", "like_count"),
+                // Its payloads have the size of s1's, so only the signature tells them apart.
+                () -> operator.publishVersion("share", "s2", "followed_ids", "ctr", "daily_views", "share_count"),
+                // Has the signature of s1, so only the version tells them apart.
+                () -> operator.publishVersion("share", "s3", "followed_ids", "ctr", "daily_views", "like_count"));
+        writer.backfillUsers();
+        writer.backfillCandidates("content", 100);
+        writer.backfillCandidates(Feature.COLD_START_GROUP, 80);
+        runConcurrently(
+                () -> operator.deployModel("click", "c1", "p0,p1"), () -> operator.deployModel("share", "s1", "p2"));
+        for (JsonNode leaf : cluster.runCommand("status").required("leaves")) {
+            adminAddressByLeaf.put(
+                    leaf.required("leaf_id").asText(),
+                    leaf.required("admin_address").asText());
+        }
+    }
+
+    private void rollOutNewGroup() {
+        applyCatalog(_ -> true);
+        operator.publishVersion("click", "c2", "age", "hour", "embedding", "thumbnail", "ctr", "aesthetics");
+        writer.backfillCandidates(Feature.ADDED_GROUP, 100);
+        operator.startCanary("click", "c2", 50);
+        operator.promoteCanary("click");
+        operator.rollBackToVersion("click", "c1");
+        sleepFor(History.RECOVERY_TIME);
+        double rejectionCount = sumLeafMetric("trimfan_leaf_rejections_total{reason=\"SIGNATURE_MISMATCH\"}");
+        if (rejectionCount > 0) {
+            violations.add(new Violation(
+                    Promise.ROLLOUT_AND_ROLLBACK,
+                    "rollouts without faults caused %.0f signature rejections".formatted(rejectionCount)));
+        }
+    }
+
+    private void failReplicas() {
+        operator.startCanary("share", "s2", 100);
+        pauseNodes(List.of("p2-0"), LONG_PAUSE, () -> {
+            killNodes(List.of("p0-0"), () -> {});
+            cluster.restartNode("p1-1");
+            operator.rollBackWithoutLeaf("share", "p2-0");
+        });
+    }
+
+    private void failPartitions() {
+        operator.startCanary("share", "s3", 50);
+        recordOutage(List.of("p1"), () -> pauseNodes(List.of("p1-0", "p1-1"), SHORT_PAUSE, () -> {}));
+        recordOutage(List.of("p2"), () -> killNodes(List.of("p2-0", "p2-1"), () -> {}));
+    }
+
+    private void failStore() {
+        // Leaves each root with cached rows that lack a group which the store has.
+        writer.backfillCandidates(Feature.COLD_START_GROUP, 30);
+        pauseNodes(List.of(History.STORE), SHORT_PAUSE, () -> {});
+        sleepFor(Duration.ofSeconds(1));
+        killNodes(List.of(History.STORE), () -> {});
+    }
+
+    private void failRegistry() {
+        pauseNodes(
+                List.of(REGISTRY_MEMBERS.get((int) (options.seed() % REGISTRY_MEMBERS.size()))),
+                SHORT_PAUSE,
+                () -> operator.startCanary("click", "c2", 75));
+        killNodes(REGISTRY_MEMBERS, () -> {
+            Cluster.CommandResult result = cluster.tryCommand("rollout promote click --reason=0");
+            if (result.exitCode() == 0 || !result.error().contains("registry")) {
+                violations.add(new Violation(Promise.DURABLE_REGISTRY, "a change without a registry gave " + result));
+            }
+        });
+        if (!operator.isHistoryIntact("click")) {
+            violations.add(new Violation(
+                    Promise.DURABLE_REGISTRY, "the history of 'click' differs from its confirmed changes"));
+        }
+    }
+
+    private void failRoots() {
+        pauseNodes(List.of(Cluster.REUSE_ROOT), SHORT_PAUSE, () -> operator.rollBackCanary("click"));
+        killNodes(List.of(Cluster.PLAIN_ROOT), () -> operator.rollBackCanary("share"));
+    }
+
+    private void measureBytes(String phase, String root) {
+        Map<String, Double> initialBytes = readLeafMetric("trimfan_leaf_received_bytes_total");
+        double initialReusedRowCount = sumLeafMetric("trimfan_leaf_reused_rows_total");
+        load.runPhase(
+                phase,
+                List.of(root),
+                () -> sleepFor(Duration.ofSeconds(BYTE_WINDOW_REQUEST_COUNT).dividedBy(options.requestRate())));
+        Map<String, Double> bytes = readLeafMetric("trimfan_leaf_received_bytes_total");
+        bytes.replaceAll((leaf, total) -> total - initialBytes.get(leaf));
+        history.byteWindows().add(new ByteWindow(phase, bytes));
+        double reusedRowCount = sumLeafMetric("trimfan_leaf_reused_rows_total") - initialReusedRowCount;
+        if ((reusedRowCount > 0) != root.equals(Cluster.REUSE_ROOT)) {
+            violations.add(
+                    new Violation(Promise.BYTE_BOUND, "%s: leaves reused %.0f rows".formatted(phase, reusedRowCount)));
+        }
+    }
+
+    private void runPhase(String phase, Runnable action) {
+        load.runPhase(phase, Cluster.ROOTS, () -> {
+            action.run();
+            sleepFor(History.RECOVERY_TIME);
+        });
+    }
+
+    private void pauseNodes(List<String> ids, Duration minDuration, Runnable action) {
+        recordOutage(ids, () -> {
+            cluster.sendSignal("STOP", ids);
+            long startNanos = System.nanoTime();
+            try {
+                action.run();
+                sleepFor(minDuration.minusNanos(System.nanoTime() - startNanos));
+            } finally {
+                cluster.sendSignal("CONT", ids);
+            }
+        });
+    }
+
+    /** Kills the nodes, runs {@code action}, and starts them again. */
+    private void killNodes(List<String> ids, Runnable action) {
+        recordOutage(ids, () -> {
+            cluster.sendSignal("KILL", ids);
+            action.run();
+            if (ids.size() == 1) {
+                cluster.restartNode(ids.getFirst());
+            } else {
+                cluster.startNodes(List.of());
+            }
+        });
+    }
+
+    private void recordOutage(List<String> targets, Runnable action) {
+        long startNanos = System.nanoTime();
+        action.run();
+        targets.forEach(target -> history.outages().add(new Outage(target, startNanos, System.nanoTime())));
+    }
+
+    private void applyCatalog(Predicate<Feature> filter) {
+        cluster.runCommand("catalog apply", cluster.writeJsonFile("catalog.json", Feature.createCatalog(filter)));
+    }
+
+    private Map<String, Double> readLeafMetric(String series) {
+        Map<String, Double> values = new TreeMap<>();
+        adminAddressByLeaf.forEach((leaf, address) -> values.put(leaf, cluster.readMetric(address, series)));
+        return values;
+    }
+
+    private double sumLeafMetric(String series) {
+        return readLeafMetric(series).values().stream()
+                .mapToDouble(Double::doubleValue)
+                .sum();
+    }
+
+    private static void runConcurrently(Runnable... actions) {
+        Stream.of(actions).parallel().forEach(Runnable::run);
+    }
+
+    private static void sleepFor(Duration duration) {
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}
