@@ -16,9 +16,9 @@ final class NodeCommands {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
     private static final int MAX_LEAF_THREADS = 2;
     private static final int MAX_ROOT_THREADS = 12;
-    private static final int ROOT_BASE_HEAP_MEGABYTES = 1536;
-    /** A concurrent collector needs free space in proportion to the live data. */
-    private static final int ROOT_HEAP_PER_CACHE_BYTE = 3;
+    private static final int ROOT_BASE_HEAP_MEGABYTES = 1024;
+    /** Requests in progress keep evicted slabs of the cache alive. */
+private static final int ROOT_HEAP_PER_CACHE_BYTE = 2;
 
     private final ClusterLayout layout;
     private final ClusterSpec spec;
@@ -77,7 +77,7 @@ final class NodeCommands {
         return createJavaCommand(
                 root,
                 List.of(
-                        "-Xmx" + heapMegabytes + "m",
+                        "-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m",
                         "-XX:ActiveProcessorCount=" + Math.min(CORE_COUNT, 2 * threadCount)),
                 arguments);
     }

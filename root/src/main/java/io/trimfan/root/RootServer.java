@@ -65,12 +65,14 @@ public final class RootServer implements AutoCloseable {
     public void start() throws InterruptedException {
         registry.watchCluster(engine::updateClusterState);
         if (node.warmUp()) {
-            RootWarmUp.warmUp(settings);
+            RootWarmUp.warmUp(settings, store::fetchRows);
         }
         logger.info("Reading the registry at {}", node.registry());
         while (!engine.isReady()) {
             Thread.sleep(Duration.ofMillis(10));
         }
+        // Promotes the long-lived objects now, instead of in a long first pause under traffic.
+        System.gc();
         ApiServer server = ApiServer.start(node.bindAddress(), node.credentials(), engine, store, meterRegistry);
         apiServer = server;
         HostAndPort address = node.resolveAdvertisedAddress(server.getPort());

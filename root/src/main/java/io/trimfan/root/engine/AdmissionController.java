@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The limit is lifted until requests become late. From then on it follows Little's law: the rate of timely
  * completions times the target latency. A sample is a request's latency as a fraction of its timeout, up to the answer
- * of its median partition and without the wait for the store, so that a failed partition or store is not mistaken for
+ * of its median partition and without the wait for a failed fetch, so that a failed partition or store is not mistaken for
  * overload.
  */
 final class AdmissionController {

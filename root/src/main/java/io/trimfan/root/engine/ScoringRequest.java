@@ -33,7 +33,7 @@ final class ScoringRequest implements FanOut.Listener {
     private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
     private List<PartitionTarget> targets = List.of();
     private long requestId;
-    private long fetchNanos;
+    private long failedFetchNanos;
     private int restartCount;
     private boolean permitReleased;
 
@@ -76,8 +76,13 @@ final class ScoringRequest implements FanOut.Listener {
                 () -> {
                     long elapsedNanos = getNanoTime() - startNanos;
                     context.metrics().recordStage(Stage.FETCH, elapsedNanos);
-                    fetchNanos += elapsedNanos;
-                    startFanOut(user.collectRows(), candidates.collectRows(), groups);
+                    FetchedRows userRows = user.collectRows();
+                    FetchedRows candidateRows = candidates.collectRows();
+                    if (!userRows.failedIndexes().isEmpty()
+                            || !candidateRows.failedIndexes().isEmpty()) {
+                        failedFetchNanos += elapsedNanos;
+                    }
+                    startFanOut(userRows, candidateRows, groups);
                 });
     }
 
@@ -103,7 +108,8 @@ final class ScoringRequest implements FanOut.Listener {
         if (!permitReleased) {
             permitReleased = true;
             permit.release();
-            context.admission().recordLatency(getNanoTime() - permit.getAdmissionNanos() - fetchNanos, timeoutNanos);
+            context.admission()
+                    .recordLatency(getNanoTime() - permit.getAdmissionNanos() - failedFetchNanos, timeoutNanos);
         }
     }
 

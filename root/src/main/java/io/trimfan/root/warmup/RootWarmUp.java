@@ -24,12 +24,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs requests through a private API server and engine, whose leaves and store are synthetic. */
+/** Runs requests through a private API server and engine, whose leaves and rows are synthetic. */
 public final class RootWarmUp {
     static final String NAME = "warm-up";
 
@@ -40,14 +39,15 @@ public final class RootWarmUp {
 
     private RootWarmUp() {}
 
-    public static void warmUp(EngineSettings settings) {
+    /** Also reads from {@code realStore}, to compile its client, and discards the rows. */
+    public static void warmUp(EngineSettings settings, RowSource realStore) {
         WarmUpData data = new WarmUpData();
         try (EventLoops eventLoops = new EventLoops(NAME, 2)) {
             List<LaneRuntime> runtimes = eventLoops.getSchedulers().stream()
                     .map(scheduler -> new LaneRuntime(scheduler, new NettyConnector(scheduler, null, null)))
                     .toList();
-            RowSource store = (scope, ids) -> CompletableFuture.<@Nullable Row[]>supplyAsync(
-                    () -> data.findRows(scope, ids), runtimes.getLast().scheduler());
+            RowSource store = (scope, ids) ->
+                    realStore.fetchRows(scope, ids).<@Nullable Row[]>handle((_, _) -> data.findRows(scope, ids));
             ScoringEngine engine = new ScoringEngine(
                     new EngineSettings(
                             NAME,
