@@ -1,0 +1,56 @@
+# An independent check of the promises
+
+## Problem
+
+The simulation takes expected scores from the product's `ReferenceScorer` and required bytes from the root, and the benchmark
+links the product's catalog, store and registry code. Neither starts from the documents, so a gap between those and the code
+could pass both.
+
+## Choices
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Independence | Source launch with only Jackson on the class path, and arithmetic written from docs/models.md. | The system tests' fixture, which links the launcher and the registry client. |
+| Row reuse on and off | One root of each kind in one cluster, with a byte window per root. | Two clusters. One takes 23 s to start on 4 cores. |
+| A write that fails | The entity is never changed again, so its one unknown revision has known content. | Tracking every combination of writes that may have been applied. |
+
+One wrong guess: the first scenario expected a rollback to succeed while a leaf was paused past its registry session. The
+command exits with status 1 and names the leaf, as documented, and the check now requires that.
+
+## It can fail
+
+One run had six bugs put into the servers together. Each showed under the expected promise.
+
+| Bug | Result |
+| --- | --- |
+| Reuse keys ignore the revision | 100,120 wrong scores |
+| Cold-start candidates are not listed | 214,933 scores with an absent feature |
+| Unavailable partitions are not listed | 704 violations of coverage |
+| The deadline's margin is added | 294 of 10,698 responses late |
+| Plain frames are untrimmed where the union is complete | 1.263 times the required bytes, against 1.005 |
+| A write does not invalidate its root's cache | 22,398 stale rows |
+
+No server bug was tried for the rollback, availability and registry checks. The first is covered by a mutation of the record.
+
+## Faults found
+
+The first complete run failed with 194 `FRESH_ROWS` violations, which the first fix below removed. The other faults were found
+only by reading the root, the leaf and the transport. Each has a regression test, and all but the last were seen to fail before the fix.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A cold-start row was scored although the store had real values. | A cached row that lacked the group counted as the store's answer when its refetch failed. | The group is `FETCH_FAILED`. The cost: in a store outage, such candidates are unscored after 1 s instead of 29 s. |
+| The root that took a write could serve the old row for 29 s. | An invalidation between a fetch's completion and its insertion was lost. | One lock covers both. |
+| After a clock step of 1 s, every partition was missing. | The leaf's estimate of the clock offset recovers at 1% of elapsed time, so about 90 s, and `EXPIRED` caused no failover. | A root that gets `EXPIRED` before the timeout reconnects. |
+| A request for one model got another's scores. | The model was checked when choosing a replica, not on the reply. | It is checked on both. |
+| A leaf could keep an artifact of an earlier registry epoch. | A new epoch dropped loaded versions, but not loads in progress. | Such a load is repeated. |
+| Answered requests stayed in memory for up to 10 s. | Frames pending on a silent leaf referred to them. Cache queries are too small to fill the send queue early. | An answered request abandons its attempts. |
+| An idle lane could keep a whole generation of cache slabs. | Its projector held the last snapshot, whose rows are views of slabs. | The snapshot is released with the payloads. |
+
+After the fixes, two runs on 4 cores passed: seed 1 at 100 requests per second (1.3 million scores; of 9,788 requests, 1 late
+and 1 incomplete) and seed 2 at 300 (4.0 million scores; none of 29,031 late or incomplete).
+
+## Not fixed
+
+Admission counts requests, not their rows' bytes. Hundreds of concurrent requests of 20,000 uncached candidates each could
+hold gigabytes of rows. This was not reproduced.
