@@ -49,9 +49,12 @@ final class LayoutCache {
     /** Returns a layout, from the store if necessary. Concurrent loads of one ID share a fetch. */
     CompletableFuture<GroupLayout> loadLayout(long layoutId) {
         layoutsById.values().removeIf(CompletableFuture::isCompletedExceptionally);
-        // Parsing a layout of 1,400 features takes milliseconds, too long for the store's event loop.
+        // Parsing a layout of 1,400 features takes milliseconds, too long for the store's event loop. The common
+        // pool would deadlock when a parallel stream fills it with callers that wait for the writer thread.
         return layoutsById.computeIfAbsent(
-                layoutId, _ -> backend.fetchLayout(layoutId).thenApplyAsync(json -> parseLayout(layoutId, json)));
+                layoutId,
+                _ -> backend.fetchLayout(layoutId)
+                        .thenApplyAsync(json -> parseLayout(layoutId, json), Thread::startVirtualThread));
     }
 
     private static GroupLayout parseLayout(long layoutId, Optional<byte[]> json) {

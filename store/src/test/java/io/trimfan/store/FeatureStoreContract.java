@@ -16,12 +16,15 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +129,22 @@ abstract class FeatureStoreContract {
                     assertThat(rows[index].getRevision()).isEqualTo(awaitResult(expectedRevisions.get(ids[index]))[0]);
                 }
             }
+        }
+    }
+
+    @Test
+    void layoutLoadsWhileCommonPoolIsBlocked() {
+        writeRow(1, createGroup("first", 1));
+        Semaphore blocker = new Semaphore(0);
+        int threadCount = ForkJoinPool.getCommonPoolParallelism();
+        try (FeatureStore otherStore = FeatureStore.open(uri)) {
+            for (int index = 0; index < threadCount; index++) {
+                ForkJoinPool.commonPool().execute(blocker::acquireUninterruptibly);
+            }
+            assertThat(otherStore.writeRows(CANDIDATE, createWrites(1, 1, createGroup("second", 2))))
+                    .succeedsWithin(Duration.ofSeconds(30));
+        } finally {
+            blocker.release(threadCount);
         }
     }
 
