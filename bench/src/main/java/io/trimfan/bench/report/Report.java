@@ -49,7 +49,7 @@ public record Report(
 
     /** Exact nearest-rank percentiles, which are 0 if there are no values. */
     public record Latency(double p50, double p99, double p999, double max) {
-        static Latency of(DoubleStream values) {
+        public static Latency of(DoubleStream values) {
             double[] sorted = values.sorted().toArray();
             return new Latency(
                     getQuantile(sorted, 0.5),

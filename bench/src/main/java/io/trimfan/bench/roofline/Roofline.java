@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.trimfan.bench.driver.ChildProcess;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.ModelGenerator;
+import io.trimfan.bench.report.Report.Latency;
 import io.trimfan.bench.roofline.RooflineRoot.Job;
 import io.trimfan.bench.roofline.RooflineRoot.Load;
 import io.trimfan.bench.roofline.RooflineRoot.Partition;
@@ -15,6 +16,7 @@ import io.trimfan.bench.workload.Workload;
 import io.trimfan.launcher.NodeRole;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +48,8 @@ public final class Roofline implements AutoCloseable {
      * @param concurrency the open requests per lane, or 0 for Poisson arrivals
      * @param cpuMsPerRequest by role, of the processes on this machine
      */
-    public record Point(int concurrency, double requestsPerSecond, Map<String, Double> cpuMsPerRequest) {}
+    public record Point(
+            int concurrency, double requestsPerSecond, Latency latencyMs, Map<String, Double> cpuMsPerRequest) {}
 
     /** All measurements. {@code maxRequestsPerSecond} is the best of {@code closedLoop}. */
     public record Result(long bytesPerRequest, double maxRequestsPerSecond, List<Point> closedLoop, Point fixedRate) {}
@@ -123,13 +126,16 @@ public final class Roofline implements AutoCloseable {
         roots.forEach(root -> root.readReply(String.class));
         Map<NodeRole, Long> startMillis = Maps.toMap(processes.keySet(), this::getCpuMillis);
         roots.forEach(root -> root.sendCommand("start"));
-        long requestCount =
-                roots.stream().mapToLong(root -> root.readReply(Long.class)).sum();
+        double[] latencyMillis = roots.stream()
+                .flatMapToDouble(root -> Arrays.stream(root.readReply(double[].class)))
+                .toArray();
+        int requestCount = latencyMillis.length;
         Map<String, Double> cpuMillis = new TreeMap<>();
         startMillis.forEach((role, start) ->
                 cpuMillis.put(role.toString(), (double) (getCpuMillis(role) - start) / Math.max(1, requestCount)));
         roots.forEach(root -> root.sendCommand("disconnect"));
-        return new Point(load.concurrency(), requestCount / load.seconds(), cpuMillis);
+        return new Point(
+                load.concurrency(), requestCount / load.seconds(), Latency.of(Arrays.stream(latencyMillis)), cpuMillis);
     }
 
     private long getCpuMillis(NodeRole role) {

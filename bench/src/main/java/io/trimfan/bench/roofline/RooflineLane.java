@@ -30,6 +30,7 @@ final class RooflineLane implements AutoCloseable {
     private static final int TCP_CONGESTION = 13;
 
     private static final class Request {
+        final long startNanos = System.nanoTime();
         int unansweredCount;
     }
 
@@ -38,11 +39,11 @@ final class RooflineLane implements AutoCloseable {
     private final EventLoop eventLoop;
     private final List<List<Connection>> replicasByPartition = new ArrayList<>();
     private final RandomGenerator random = new SplittableRandom();
-    private final CompletableFuture<Long> result = new CompletableFuture<>();
+    private final CompletableFuture<List<Double>> result = new CompletableFuture<>();
+    private final List<Double> latencyMillis = new ArrayList<>();
     private boolean closedLoop;
     private boolean ended;
     private int openCount;
-    private long completedCount;
 
     RooflineLane(
             EventLoop eventLoop, RooflineRoot.Job job, Map<Integer, ByteBuf> payloadBySize, Credentials credentials) {
@@ -64,8 +65,8 @@ final class RooflineLane implements AutoCloseable {
         }
     }
 
-    /** Sends {@code load}, and returns the number of requests that completed within its duration. */
-    CompletableFuture<Long> sendLoad(RooflineRoot.Load load) {
+    /** Sends {@code load}, and returns the latency in milliseconds of each request that completed within its duration. */
+    CompletableFuture<List<Double>> sendLoad(RooflineRoot.Load load) {
         var _ = eventLoop.schedule(
                 () -> {
                     ended = true;
@@ -135,7 +136,7 @@ final class RooflineLane implements AutoCloseable {
             completeIfDrained();
             return;
         }
-        completedCount++;
+        latencyMillis.add((System.nanoTime() - request.startNanos) / 1e6);
         if (closedLoop) {
             sendRequest();
         }
@@ -143,7 +144,7 @@ final class RooflineLane implements AutoCloseable {
 
     private void completeIfDrained() {
         if (openCount == 0) {
-            result.complete(completedCount);
+            result.complete(latencyMillis);
         }
     }
 

@@ -16,7 +16,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +63,8 @@ final class RooflineRoot {
                         .orTimeout((long) job.load().seconds() + DRAIN_TIMEOUT_SECONDS, SECONDS))
                 .toList()
                 .stream()
-                .mapToLong(CompletableFuture::join)
-                .sum());
+                .flatMap(latencies -> latencies.join().stream())
+                .toList());
         ChildProcess.readCommand(String.class);
         lanes.forEach(RooflineLane::close);
         var _ = eventLoops.shutdownGracefully();

@@ -27,7 +27,10 @@ final class RooflineCommand implements Runnable {
     @Parameters(paramLabel = "WORKLOAD", description = "The workload file.")
     private Path workloadFile;
 
-    @Option(names = "--rate", paramLabel = "R", description = "Measure CPU time at this rate. Default: the workload's.")
+    @Option(
+            names = "--rate",
+            paramLabel = "R",
+            description = "Measure latency and CPU time at this rate. Default: the workload's.")
     private @Nullable Double rate;
 
     @Option(names = "--duration", paramLabel = "DURATION", description = "Of each measurement. Default: 5s.")
@@ -84,7 +87,7 @@ final class RooflineCommand implements Runnable {
             output.printResult(
                     result,
                     () -> output.printTable(
-                            List.of("LOAD", "REQUESTS/S", "GB/S", "CPU MS/REQUEST"),
+                            List.of("LOAD", "REQUESTS/S", "GB/S", "P50 MS", "P99 MS", "CPU MS/REQUEST"),
                             Stream.concat(result.closedLoop().stream(), Stream.of(result.fixedRate()))
                                     .map(point -> formatRow(point, result.bytesPerRequest()))
                                     .toList()));
@@ -96,6 +99,8 @@ final class RooflineCommand implements Runnable {
                 point.concurrency() == 0 ? "fixed rate" : "closed loop, %d per thread".formatted(point.concurrency()),
                 "%.0f".formatted(point.requestsPerSecond()),
                 "%.2f".formatted(point.requestsPerSecond() * bytesPerRequest / 1e9),
+                "%.1f".formatted(point.latencyMs().p50()),
+                "%.1f".formatted(point.latencyMs().p99()),
                 point.cpuMsPerRequest().entrySet().stream()
                         .map(cpu -> "%s %.2f".formatted(cpu.getKey(), cpu.getValue()))
                         .collect(joining(", ")));
