@@ -29,8 +29,11 @@ final class AdmissionController {
     /** One late window is usually a garbage collection or a scheduling stall, which refusals would only make worse. */
     private static final int OVERLOAD_WINDOW_COUNT = 2;
 
+    /** Lateness that outlasts the first reductions of the limit means that the minimum is too high. */
+    private static final int PERSISTENT_OVERLOAD_WINDOW_COUNT = 4;
+
     private final LongSupplier clock;
-    private final int minLimit;
+    private final int initialMinLimit;
     private final AtomicInteger activeCount = new AtomicInteger();
     private volatile int limit = MAX_LIMIT;
 
@@ -39,6 +42,9 @@ final class AdmissionController {
 
     @GuardedBy("this")
     private int lateWindowCount;
+
+    @GuardedBy("this")
+    private int minLimit;
 
     private static final class Window {
         final long startNanos;
@@ -54,7 +60,8 @@ final class AdmissionController {
 
     AdmissionController(LongSupplier clock, int laneCount) {
         this.clock = clock;
-        minLimit = Math.max(4, laneCount);
+        initialMinLimit = Math.max(4, laneCount);
+        minLimit = initialMinLimit;
         window = new Window(clock.getAsLong());
     }
 
@@ -99,8 +106,19 @@ final class AdmissionController {
         long nowNanos = clock.getAsLong();
         if (nowNanos - window.startNanos >= WINDOW_NANOS && window.sampleCount >= MIN_WINDOW_SAMPLE_COUNT) {
             lateWindowCount = 4 * window.lateCount > window.sampleCount ? lateWindowCount + 1 : 0;
+            adjustMinLimit();
             limit = Math.clamp(Math.round(computeLimit(nowNanos)), minLimit, MAX_LIMIT);
             window = new Window(nowNanos);
+        }
+    }
+
+    // One request per lane keeps the CPUs busy, but a slow link cannot carry that many within the timeout.
+    @GuardedBy("this")
+    private void adjustMinLimit() {
+        if (lateWindowCount >= (minLimit < initialMinLimit ? 1 : PERSISTENT_OVERLOAD_WINDOW_COUNT)) {
+            minLimit = Math.max(2, minLimit / 2);
+        } else if (window.fractionSum <= TARGET_FRACTION * window.sampleCount) {
+            minLimit = Math.min(initialMinLimit, minLimit + 1);
         }
     }
 

@@ -25,6 +25,9 @@ final class FanOut {
     private static final long FIRST_CHECK_DELAY_NANOS = MILLISECONDS.toNanos(10);
     private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
+    /** With fewer partitions, failed replicas could account for three quarters of the calls. */
+    private static final int MIN_COMPARABLE_CALL_COUNT = 8;
+
     /**
      * What every frame of a fan-out has in common.
      *
@@ -56,6 +59,8 @@ final class FanOut {
     private Scheduler.@Nullable ScheduledTask timer;
     private int pendingCount;
     private int unresponsiveCount;
+    private long startNanos;
+    private long quartileLatencyNanos;
     private long firstSendNanos;
     private long lastSendNanos;
     private long sentBytes;
@@ -71,7 +76,7 @@ final class FanOut {
     }
 
     void start(List<PartitionTarget> targets) {
-        long startNanos = getNanoTime();
+        startNanos = getNanoTime();
         lastSendNanos = startNanos;
         pendingCount = targets.size();
         for (PartitionTarget target : targets) {
@@ -139,6 +144,9 @@ final class FanOut {
     }
 
     void onCallCompleted() {
+        if (!hasQuartileAnswered()) {
+            quartileLatencyNanos = getNanoTime() - startNanos;
+        }
         pendingCount--;
         reportProgress();
     }
@@ -184,7 +192,22 @@ final class FanOut {
             return;
         }
         scheduleCheck(Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
-        calls.forEach(call -> call.hedgeIfLate(checkNanos));
+        if (!isDelayShared(checkNanos)) {
+            calls.forEach(call -> call.hedgeIfLate(checkNanos));
+        }
+    }
+
+    /**
+     * Whether the pending partitions are about as slow as the others. The cause is then this root or its link, and hedges
+     * would keep that link congested; see journal/separate-machines.md.
+     */
+    private boolean isDelayShared(long nowNanos) {
+        return calls.size() >= MIN_COMPARABLE_CALL_COUNT
+                && (!hasQuartileAnswered() || nowNanos - startNanos < 2 * quartileLatencyNanos);
+    }
+
+    private boolean hasQuartileAnswered() {
+        return 4 * (calls.size() - pendingCount) >= calls.size();
     }
 
     private void finish() {

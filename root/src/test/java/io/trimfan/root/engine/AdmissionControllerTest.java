@@ -35,6 +35,15 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void limitFallsBelowLaneCountOnSlowLinkAndRecovers() {
+        recordLatencies(100, TIMEOUT_NANOS);
+        assertThat(controller.getLimit()).isEqualTo(2);
+
+        recordLatencies(200, TIMEOUT_NANOS / 20);
+        assertThat(controller.getLimit()).isEqualTo(AdmissionController.MAX_LIMIT);
+    }
+
+    @Test
     void shortBurstIsNotRefused() {
         assertThat(offerLoad(80_000, 1).refusedCount).isZero();
         assertThat(offerLoad(800, 2000).refusedCount).isZero();
@@ -49,6 +58,13 @@ class AdmissionControllerTest {
         permits.getFirst().release();
         assertThat(controller.tryAdmit()).isNotNull();
         assertThat(controller.tryAdmit()).isNull();
+    }
+
+    private void recordLatencies(int sampleCount, long latencyNanos) {
+        for (int index = 0; index < sampleCount; index++) {
+            nowNanos += SECONDS.toNanos(1) / 50;
+            controller.recordLatency(latencyNanos, TIMEOUT_NANOS);
+        }
     }
 
     /** Drives a server that completes one request per millisecond, and drops expired ones at no cost. */

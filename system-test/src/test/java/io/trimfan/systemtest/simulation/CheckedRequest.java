@@ -84,7 +84,7 @@ final class CheckedRequest {
         Stream<String> coveredPartitions = Stream.concat(
                 result.results().stream().map(PartitionResult::partition),
                 result.missingPartitions().stream().map(MissingPartition::partition));
-        assertThat(coveredPartitions.sorted().toList()).isEqualTo(expectedPartitions);
+        assertThat(coveredPartitions).containsExactlyInAnyOrderElementsOf(expectedPartitions);
         for (PartitionResult partition : result.results()) {
             assertThat(partition.leafId()).startsWith(partition.partition() + "-");
             assertThat(partition.model())

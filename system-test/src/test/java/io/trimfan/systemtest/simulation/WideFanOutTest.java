@@ -1,0 +1,52 @@
+package io.trimfan.systemtest.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** With many partitions, a root distinguishes a slow replica from a delay on its own link. */
+@ExtendWith(QuietLogs.class)
+class WideFanOutTest {
+    private static final int PARTITION_COUNT = 24;
+
+    @AutoClose
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 2);
+
+    @BeforeEach
+    void addPartitions() {
+        List<String> partitions = IntStream.range(3, PARTITION_COUNT)
+                .mapToObj(index -> "p" + index)
+                .toList();
+        cluster.registry.deployModel("follow", partitions);
+        for (String partition : partitions) {
+            cluster.startLeaf(partition + "-0");
+            cluster.startLeaf(partition + "-1");
+        }
+        cluster.forEachProcess(process -> process.hasStragglers = false);
+        cluster.events.advanceMillis(1000);
+        cluster.runTraffic(2000);
+    }
+
+    @Test
+    void delayOnRootLinkCausesNoHedgeOrEjection() {
+        cluster.roots.forEach(root -> root.process().sendDelayMillis = 35);
+
+        assertThat(cluster.runTraffic(1000)).isNotEmpty().allMatch(CheckedRequest::isComplete);
+        assertThat(cluster.sumRootCounters("trimfan.root.hedges")).isZero();
+        assertThat(cluster.sumRootCounters("trimfan.root.ejections")).isZero();
+    }
+
+    @Test
+    void silentReplicaInEveryPartitionIsHedged() {
+        IntStream.range(0, PARTITION_COUNT)
+                .forEach(index -> cluster.getLeafProcess("p" + index + "-0").isolateMillis(3000));
+
+        assertThat(cluster.runTraffic(1000)).isNotEmpty().allMatch(CheckedRequest::isComplete);
+        assertThat(cluster.sumRootCounters("trimfan.root.hedges")).isPositive();
+    }
+}
