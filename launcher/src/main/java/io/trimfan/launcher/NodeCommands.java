@@ -18,7 +18,7 @@ final class NodeCommands {
     private static final int MAX_ROOT_THREADS = 12;
     private static final int ROOT_BASE_HEAP_MEGABYTES = 1024;
     /** Requests in progress keep evicted slabs of the cache alive. */
-private static final int ROOT_HEAP_PER_CACHE_BYTE = 2;
+    private static final int ROOT_HEAP_PER_CACHE_BYTE = 2;
 
     private final ClusterLayout layout;
     private final ClusterSpec spec;
@@ -77,7 +77,8 @@ private static final int ROOT_HEAP_PER_CACHE_BYTE = 2;
         return createJavaCommand(
                 root,
                 List.of(
-                        "-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m",
+                        "-Xms" + heapMegabytes + "m",
+                        "-Xmx" + heapMegabytes + "m",
                         "-XX:ActiveProcessorCount=" + Math.min(CORE_COUNT, 2 * threadCount)),
                 arguments);
     }
