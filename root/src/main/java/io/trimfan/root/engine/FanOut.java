@@ -127,12 +127,19 @@ final class FanOut {
         if (input.responseDueNanos - getNanoTime() <= 0) {
             finish();
         }
-        if (!finished
-                && context.view().getRequiredGroups().extendedNanos() != input.groups.extendedNanos()
-                && listener.tryRestart()) {
+        if (!finished && hasNewGroups() && listener.tryRestart()) {
             stop();
         }
         return !finished;
+    }
+
+    /** Whether the snapshot's rows were checked for the groups of {@code signature}, so that an absence is real. */
+    boolean isSnapshotValidFor(Signature signature) {
+        return !hasNewGroups() || input.groups.coversFeatures(signature.getFeatures());
+    }
+
+    private boolean hasNewGroups() {
+        return context.view().getRequiredGroups().extendedNanos() != input.groups.extendedNanos();
     }
 
     void recordFrame(long sentNanos, int frameLength, int requiredByteCount) {

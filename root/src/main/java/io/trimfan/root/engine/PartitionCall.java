@@ -114,6 +114,10 @@ final class PartitionCall {
         if (!fanOut.prepareSend()) {
             return;
         }
+        if (!fanOut.isSnapshotValidFor(signature)) {
+            failIfIdle(Reason.DEADLINE_EXCEEDED);
+            return;
+        }
         Attempt attempt = new Attempt(connection, kind, signature);
         attempts.add(attempt);
         attempt.start(untrimmed);

@@ -13,10 +13,15 @@ import java.util.List;
 public record RequiredGroups(List<String> userGroups, List<String> candidateGroups, long extendedNanos) {
     /** Returns the groups of {@code features}, as the successor of this value. */
     public RequiredGroups replaceFeatures(List<Feature> features, long nowNanos) {
-        List<String> newUserGroups = listGroups(features, Scope.USER);
-        List<String> newCandidateGroups = listGroups(features, Scope.CANDIDATE);
-        boolean extended = !userGroups.containsAll(newUserGroups) || !candidateGroups.containsAll(newCandidateGroups);
-        return new RequiredGroups(newUserGroups, newCandidateGroups, extended ? nowNanos : extendedNanos);
+        return new RequiredGroups(
+                listGroups(features, Scope.USER),
+                listGroups(features, Scope.CANDIDATE),
+                coversFeatures(features) ? extendedNanos : nowNanos);
+    }
+
+    public boolean coversFeatures(List<Feature> features) {
+        return userGroups.containsAll(listGroups(features, Scope.USER))
+                && candidateGroups.containsAll(listGroups(features, Scope.CANDIDATE));
     }
 
     boolean isSatisfiedBy(Scope scope, Row row) {

@@ -118,6 +118,19 @@ class FaultScenarioTest {
     }
 
     @Test
+    void partitionIsListedWhenItsNewGroupCannotBeFetchedInTime() {
+        cluster.getLeafProcess("p1-0").isolateMillis(6500);
+        cluster.getLeafProcess("p1-1").isolateMillis(6500);
+        CompletableFuture<ScoreResult> result = scoreModel("click", Duration.ofSeconds(8));
+        cluster.events.advanceMillis(100);
+        cluster.startCanary("click", 100, true);
+        cluster.events.advanceMillis(8000);
+
+        assertThat(result.resultNow().missingPartitions())
+                .containsExactly(new MissingPartition("p1", Reason.DEADLINE_EXCEEDED));
+    }
+
+    @Test
     void neitherSilentLeafNorIdleLaneRetainsAnsweredRequest() {
         cluster.getLeafProcess("p1-0").pauseMillis(8000);
         cluster.getLeafProcess("p1-1").pauseMillis(8000);
