@@ -27,7 +27,7 @@ without framing.
 - **C, one copy per signature that leaves pass on,** needs no simulation. The 14 read fractions sum to 3.01 and those of the
   40 partitions to 8.60, so the root sends 0.35x, more during rollouts, and the network as a whole saves nothing.
 
-Only B is implemented. A and C were compared by these numbers alone.
+row-reuse.md compares A and B in running clusters. C was judged by these numbers alone.
 
 The first plan for B had the root predict each leaf's content. One wrong guess among 750 rows costs a resend, and a root
 cannot see what 149 others have sent. So the root asks first.
@@ -79,8 +79,7 @@ Paired medians:
 | Leaf: cache on the heap, where it gets huge pages | 449 | 357 | no |
 
 The heap variant would make the leaf's stop-the-world collector copy hundreds of megabytes.
-`GLIBC_TUNABLES=glibc.malloc.hugetlb=1` did not give the native chunks huge pages. A call of `madvise` should recover most of
-those 20%, and has not been tried.
+`GLIBC_TUNABLES=glibc.malloc.hugetlb=1` did not give the native chunks huge pages. A call of `madvise` does; see row-reuse.md.
 
-`ReuseWarmUp` costs a new leaf 0.6 s and 2.3 CPU seconds. Compiling the vector kernel early, as the scorers do, saved
+The first warm-up cost a new leaf 0.6 s and 2.3 CPU seconds. Compiling the vector kernel early, as the scorers do, saved
 under 10% of that.
