@@ -73,7 +73,7 @@ public final class GroupTrimmer {
 
     /** Returns how many bytes of the output {@link #trimGroup} may overwrite. */
     public static int getOutputCapacity(byte[] input, int inputOffset) {
-        return input.length - inputOffset + Long.BYTES;
+        return RowFormat.getGroupSize(input, inputOffset) + Long.BYTES;
     }
 
     /** Writes the trimmed copy of a well-formed group at {@code outputOffset}, and returns its size. */
