@@ -50,7 +50,16 @@ only by reading the root, the leaf and the transport. Each has a regression test
 After the fixes, two runs on 4 cores passed: seed 1 at 100 requests per second (1.3 million scores; of 9,788 requests, 1 late
 and 1 incomplete) and seed 2 at 300 (4.0 million scores; none of 29,031 late or incomplete).
 
+Seed 3 at 300 then failed with one violation. A canary on a new group was announced during a request that had no time left to
+fetch again, so the root sent the old snapshot, and a backfilled group counted as unwritten. That partition is now listed as
+missing.
+
 ## Not fixed
+
+With that fix, seed 3 had no wrong answer, but failed `DEADLINE`: 33 of 28,823 responses were late, against a limit of 28. Of
+those, 32 were in one stall of about 300 ms on the root with row reuse, as the first canary began. The previous run had 7 late
+responses at the same point, and the other root had none in either. Other work shared the cores (load average 65). The cause is
+unknown; deoptimization of the reuse encoder on a new signature is a guess.
 
 Admission counts requests, not their rows' bytes. Hundreds of concurrent requests of 20,000 uncached candidates each could
 hold gigabytes of rows. This was not reproduced.
