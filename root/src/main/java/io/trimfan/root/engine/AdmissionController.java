@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * overload.
  */
 final class AdmissionController {
-    static final int MAX_LIMIT = 1024;
+    static final int MAX_LIMIT = 256;
 
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
     private static final int MIN_WINDOW_SAMPLE_COUNT = 16;
-    private static final double TARGET_FRACTION = 0.4;
+    private static final double TARGET_FRACTION = 0.3;
     private static final double LATE_FRACTION = 0.75;
     /** One late window is usually a garbage collection or a scheduling stall, which refusals would only make worse. */
     private static final int OVERLOAD_WINDOW_COUNT = 2;
@@ -86,6 +86,11 @@ final class AdmissionController {
                 }
             }
         };
+    }
+
+    /** Whether, under overload, a request has queued for so long that its time is better spent on a newer one. */
+    boolean shouldShed(long queueNanos, long timeoutNanos) {
+        return limit < MAX_LIMIT && queueNanos > timeoutNanos / 2;
     }
 
     int getLimit() {

@@ -1,7 +1,10 @@
 package io.trimfan.root.engine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
@@ -53,7 +56,16 @@ final class ScoringRequest implements FanOut.Listener {
 
     void start() {
         runStep(() -> {
-            context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
+            long queueNanos = getNanoTime() - permit.getAdmissionNanos();
+            context.metrics().recordStage(Stage.QUEUE, queueNanos);
+            if (context.admission().shouldShed(queueNanos, timeoutNanos)) {
+                onMajorityAnswered();
+                context.metrics().recordRefusal();
+                throw new TrimfanException(
+                        Code.RESOURCE_EXHAUSTED,
+                        "the root is overloaded: the request queued for %d ms",
+                        NANOSECONDS.toMillis(queueNanos));
+            }
             requestId = lane.random().nextLong();
             targets = PartitionTarget.resolveTargets(query, context.view().getTopology());
             fetchSnapshot();
