@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ public final class LeafServer implements AutoCloseable {
     private final ExecutorService loaderThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("model-loader").daemon().factory());
     private final RowAssembler rows;
+    private final AtomicBoolean requestPathWarm = new AtomicBoolean();
     private final AdminServer adminServer;
     private final EventLoops eventLoops;
     private final RegistryClient registry;
@@ -70,7 +72,7 @@ public final class LeafServer implements AutoCloseable {
                     .updateDesiredState(DesiredState.of(state.topology(), state.deployments(), options.partition()));
         });
         if (node.warmUp()) {
-            LeafWarmUp.warmUp();
+            LeafWarmUp.warmUpRowReuse();
         }
         logger.info("Reading the registry at {}", node.registry());
         ModelManager manager = createdManager.join();
@@ -115,6 +117,9 @@ public final class LeafServer implements AutoCloseable {
                             LoadedModel.importArtifact(registry.fetchArtifact(name.model(), name.version()));
                     if (node.warmUp()) {
                         warmUpModel(model);
+                    }
+                    if (node.warmUp() && !requestPathWarm.getAndSet(true)) {
+                        LeafWarmUp.warmUpScoring(model);
                     }
                     return model;
                 },

@@ -3,18 +3,23 @@ package io.trimfan.leaf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.PayloadBuilder;
+import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.reuse.ReuseWarmUp;
 import io.trimfan.node.Credentials;
+import io.trimfan.node.JitCompiler;
 import io.trimfan.node.Metrics;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Link;
@@ -34,104 +39,131 @@ import io.trimfan.transport.netty.EventLoopScheduler;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
 import io.trimfan.transport.netty.NettyConnector;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends frames to a private session over loopback until the JIT has compiled the path from the socket to the scorer.
- * That includes row reuse, since a leaf cannot know whether a root will use it. The scorer's own
- * kernels are warmed up with each model.
- */
+/** Sends frames to a private session over loopback, so that the JIT compiles the path from the socket to the scorer. */
 final class LeafWarmUp implements LinkListener {
-    private static final int REQUEST_COUNT = 6_000;
-    /** Of this many frames, one is a cache query and the next reuses rows. */
-    private static final int REUSE_PERIOD = 6;
+    private static final int REUSE_FRAME_COUNT = 2_000;
+    /** Past C2's threshold of 5,000 calls, also for methods that were deoptimized on the way. */
+    private static final int PLAIN_FRAME_COUNT = 12_000;
+    /** Ends the frames early for a model that is slow to score. */
+    private static final Duration MAX_DURATION = Duration.ofSeconds(8);
 
-    private static final int ROW_COUNT = 8;
     private static final String NAME = "warm-up";
     private static final LeafIdentity IDENTITY = new LeafIdentity(NAME, NAME, NAME);
     private static final Signature SIGNATURE = Signature.of(List.of(Feature.of("x", Scope.CONTEXT, ValueType.INT32)));
     private static final String MODEL = """
             {"format": "linear", "bias": 0, "terms": [{"feature": "x", "weight": 1}]}""";
 
-    private final CompletableFuture<Boolean> done = new CompletableFuture<>();
-    private final ReuseWarmUp reuse = new ReuseWarmUp(SIGNATURE.getFeatures());
-    private final List<ReuseWarmUp.Request> reuseRequests = reuse.createRequests();
-    private @Nullable Link link;
-    private int sentCount;
+    private final Signature unionSignature;
+    private final Iterator<Message> frames;
+    private volatile @Nullable Link link;
+    private volatile CompletableFuture<Boolean> answer = new CompletableFuture<>();
 
-    private LeafWarmUp() {}
+    private LeafWarmUp(Signature unionSignature, List<Message> frames) {
+        this.unionSignature = unionSignature;
+        this.frames = Iterators.cycle(frames);
+    }
 
-    static void warmUp() {
+    /** Runs in every leaf, since it cannot know whether a root will reuse rows. */
+    static void warmUpRowReuse() {
+        ReuseWarmUp reuse = new ReuseWarmUp(SIGNATURE.getFeatures());
+        // As a union, the reuse signature needs no model that reads its features.
+        Signature union = reuse.getSignature();
+        List<Message> frames = new ArrayList<>();
+        for (ReuseWarmUp.Request request : reuse.createRequests()) {
+            frames.add(new CacheQuery(0, union.getId(), copyPayload(request.query())));
+            frames.add(createRequest(union, true, request.rowCount(), request.payload()));
+        }
+        LoadedModel model = LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE));
+        new LeafWarmUp(union, frames).sendFrames(model, REUSE_FRAME_COUNT);
+    }
+
+    /** Runs with the leaf's first model, because code compiled for another kind of scorer would be discarded. */
+    static void warmUpScoring(LoadedModel model) {
+        List<Message> frames = new ArrayList<>(Collections.nCopies(7, generateRequest(model.getSignature(), 3, 0.5)));
+        frames.add(generateRequest(model.getSignature(), 200, 0.9));
+        new LeafWarmUp(model.getSignature(), frames).sendFrames(model, PLAIN_FRAME_COUNT);
+    }
+
+    private void sendFrames(LoadedModel model, int frameCount) {
         MeterRegistry meters = Metrics.createRegistry();
         try (RowAssembler rows = new RowAssembler(ReuseWarmUp.CACHE_CAPACITY, meters);
                 EventLoops eventLoops = new EventLoops(NAME, 1)) {
             EventLoopScheduler scheduler = eventLoops.getSchedulers().getFirst();
-            LoadedModel model =
-                    LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE));
             ModelManager models = new ModelManager(IDENTITY, scheduler, _ -> CompletableFuture.completedFuture(model));
+            ModelVersion name = model.getName();
             Revision revision = Revision.ZERO.incrementNumber();
             models.updateDesiredState(new DesiredState(
-                    new Topology(revision, List.of(NAME), Map.of(NAME, NAME)),
-                    new Deployment(NAME, revision, NAME, null, List.of(), List.of())));
+                    new Topology(revision, List.of(NAME), Map.of(NAME, name.model())),
+                    new Deployment(name.model(), revision, name.version(), null, List.of(), List.of())));
             LeafMetrics metrics = new LeafMetrics(meters);
             int port = LinkServer.listen(
                     eventLoops,
                     HostAndPort.fromParts("127.0.0.1", 0),
                     null,
                     () -> new LeafSession(models, rows, Credentials.NONE, metrics));
-            LeafWarmUp client = new LeafWarmUp();
-            new NettyConnector(scheduler, null, null).connect("127.0.0.1:" + port, client);
-            client.done.join();
+            new NettyConnector(scheduler, null, null).connect("127.0.0.1:" + port, this);
+            answer.join();
+
+            long deadlineNanos = System.nanoTime() + MAX_DURATION.toNanos();
+            for (int index = 0; index < frameCount && System.nanoTime() - deadlineNanos < 0; index++) {
+                exchangeFrame();
+            }
+            JitCompiler.waitUntilIdle(this::exchangeFrame);
         }
+    }
+
+    private void exchangeFrame() {
+        Link leaf = requireNonNull(link);
+        Message frame = frames.next();
+        answer = new CompletableFuture<>();
+        leaf.getScheduler().execute(() -> leaf.send(frame));
+        answer.join();
     }
 
     @Override
     public void onOpen(Link openedLink) {
         link = openedLink;
         openedLink.send(new Hello(Message.MIN_PROTOCOL_VERSION, Message.MAX_PROTOCOL_VERSION, IDENTITY, ""));
-        // As a union, the reuse signature needs no model that reads its features.
-        openedLink.send(new UnionDefinition(reuse.getSignature()));
+        openedLink.send(new UnionDefinition(unionSignature));
     }
 
     @Override
     public void onMessage(Message message, int frameLength) {
-        if (sentCount == REQUEST_COUNT) {
-            requireNonNull(link).close();
-        } else if (message instanceof Announcement || message instanceof ScoreReply || message instanceof MissingRows) {
-            sendNextFrame(requireNonNull(link));
+        if (message instanceof Announcement || message instanceof ScoreReply || message instanceof MissingRows) {
+            if (ThreadLocalRandom.current().nextInt(100) == 0) {
+                requireNonNull(link).send(new Ping(System.nanoTime()));
+            }
+            answer.complete(true);
         }
     }
 
-    private void sendNextFrame(Link leaf) {
-        ReuseWarmUp.Request request = reuseRequests.get(sentCount / REUSE_PERIOD % reuseRequests.size());
-        Payload payload;
-        switch (sentCount % REUSE_PERIOD) {
-            case 0 -> {
-                payload = copyPayload(request.query());
-                leaf.send(new CacheQuery(sentCount, reuse.getSignature().getId(), payload));
-            }
-            case 1 -> {
-                payload = copyPayload(request.payload());
-                leaf.send(createRequest(reuse.getSignature(), true, request.rowCount(), payload));
-            }
-            default -> {
-                payload = Payload.create(Integer.BYTES, segment -> segment.fill((byte) sentCount));
-                leaf.send(createRequest(SIGNATURE, false, ROW_COUNT, payload));
-            }
-        }
-        payload.release();
-        if (++sentCount % 100 == 0) {
-            leaf.send(new Ping(System.nanoTime()));
-        }
+    @Override
+    public void onClose(@Nullable Throwable cause) {
+        answer.completeExceptionally(new IOException("the warm-up connection closed", cause));
     }
 
-    private ScoreRequest createRequest(Signature signature, boolean reusesRows, int rowCount, Payload payload) {
+    private static Message generateRequest(Signature signature, int rowCount, double nullFraction) {
+        ColumnBatch batch = PayloadBuilder.buildBatch(
+                signature, new RandomValues(1, nullFraction).generateRows(signature, rowCount));
+        return createRequest(signature, false, rowCount, batch.getSegment());
+    }
+
+    private static Message createRequest(Signature signature, boolean reusesRows, int rowCount, MemorySegment content) {
+        Payload payload = copyPayload(content);
         return new ScoreRequest(
-                sentCount,
+                0,
                 signature.getId(),
                 reusesRows,
                 System.nanoTime(),
@@ -141,16 +173,8 @@ final class LeafWarmUp implements LinkListener {
                 payload);
     }
 
+    // Never released: a leaf warms up only once.
     private static Payload copyPayload(MemorySegment source) {
         return Payload.create((int) source.byteSize(), segment -> segment.copyFrom(source));
-    }
-
-    @Override
-    public void onClose(@Nullable Throwable cause) {
-        if (cause == null) {
-            done.complete(true);
-        } else {
-            done.completeExceptionally(cause);
-        }
     }
 }

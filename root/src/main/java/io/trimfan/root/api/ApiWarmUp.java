@@ -18,7 +18,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.node.Credentials;
+import io.trimfan.node.JitCompiler;
 import io.trimfan.node.Role;
+import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoringService;
 import java.time.Duration;
@@ -29,10 +31,13 @@ import java.util.concurrent.TimeUnit;
 
 /** Loads and JIT-compiles the client API's request path, so that a root's first real calls meet their deadlines. */
 public final class ApiWarmUp {
-    private static final int MAX_CALL_COUNT = 6_000;
-    private static final Duration MAX_DURATION = Duration.ofSeconds(2);
+    private static final int MAX_CALL_COUNT = 8_000;
+    private static final Duration MAX_DURATION = Duration.ofSeconds(5);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
     private static final int GRPC_CALLS_PER_JSON_CALL = 15;
+
+    /** Several HTTP/2 frames, like a large request. */
+    private static final int REFUSED_BODY_LENGTH = 40_000;
 
     private ApiWarmUp() {}
 
@@ -60,6 +65,7 @@ public final class ApiWarmUp {
                         .contentType(GrpcCodec.CONTENT_TYPE)
                         .add(GrpcHeaderNames.GRPC_TIMEOUT, TimeUnit.MICROSECONDS.convert(CALL_TIMEOUT) + "u")
                         .build();
+                HttpData refusedBody = HttpData.wrap(new byte[REFUSED_BODY_LENGTH]);
                 List<Runnable> calls = new ArrayList<>();
                 for (ScoreQuery query : queries) {
                     HttpData grpcBody = GrpcCodec.frameMessage(ScoreRequests.toProtobuf(query));
@@ -68,7 +74,9 @@ public final class ApiWarmUp {
                     calls.addAll(Collections.nCopies(
                             GRPC_CALLS_PER_JSON_CALL, () -> checkResponse(grpcClient.execute(grpcHeaders, grpcBody))));
                 }
-                repeatCalls(calls);
+                warmUpRefusals(service, () -> grpcClient.execute(grpcHeaders, refusedBody));
+                repeatCalls(calls, MAX_DURATION);
+                JitCompiler.waitUntilIdle(calls.get(1));
             } finally {
                 // Waiting would add the two-second quiet period of the client's event loop to the root's start.
                 var _ = factory.closeAsync();
@@ -76,13 +84,26 @@ public final class ApiWarmUp {
         }
     }
 
-    private static void repeatCalls(List<Runnable> calls) {
+    // Overload arrives suddenly, and interpreted refusals would stall the admitted calls on the same threads.
+    private static void warmUpRefusals(ScoringService service, Runnable call) {
+        List<Permit> permits = new ArrayList<>();
+        for (Permit permit = service.tryAdmit(); permit != null; permit = service.tryAdmit()) {
+            permits.add(permit);
+            if (permits.size() == MAX_CALL_COUNT) {
+                break;
+            }
+        }
+        repeatCalls(List.of(call), MAX_DURATION.dividedBy(3));
+        permits.forEach(Permit::release);
+    }
+
+    private static void repeatCalls(List<Runnable> calls, Duration maxDuration) {
         // The first call of each protocol loads its classes, however long that takes.
         calls.stream().limit(2).forEach(Runnable::run);
         Stopwatch stopwatch = Stopwatch.createStarted();
         for (Runnable call : Iterables.limit(Iterables.cycle(calls), MAX_CALL_COUNT)) {
             call.run();
-            if (stopwatch.elapsed().compareTo(MAX_DURATION) > 0) {
+            if (stopwatch.elapsed().compareTo(maxDuration) > 0) {
                 return;
             }
         }

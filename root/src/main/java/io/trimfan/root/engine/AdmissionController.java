@@ -24,7 +24,7 @@ final class AdmissionController {
 
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
     private static final int MIN_WINDOW_SAMPLE_COUNT = 16;
-    private static final double TARGET_FRACTION = 0.3;
+    private static final double TARGET_FRACTION = 0.4;
     private static final double LATE_FRACTION = 0.75;
     /** One late window is usually a garbage collection or a scheduling stall, which refusals would only make worse. */
     private static final int OVERLOAD_WINDOW_COUNT = 2;
