@@ -60,13 +60,13 @@ batch and matrix to payload together take 35 µs of a frame's 580 in the profile
 ## Design A against design B
 
 - **A** skips the query. The root records which rows each leaf has scored for it, and expires a row once it has sent that
-  leaf its share of the leaf's cache. `microbench/row-reuse/design-a.patch` implements it on commit f9c64e1. The dictionary
+  leaf its share of the leaf's cache. `microbench/row-reuse/design-a.patch` implements it on commit 42b6771. The dictionary
   is per root, not per connection, so that lanes do not divide the memory. It is a prototype, with one lock and a fixed size.
 - **B** asks the leaf first, and is what trimfan runs.
 
 `microbench/row-reuse/run-workload` ran 2 roots and 4 leaves on six cores, with 250,000 candidates at 120 requests per
 second, for 13 s after a warm-up of 12 s. The limited link carries 600 Mbit/s of the required 1,030, and delays each answer by
-1 to 2 ms. Cells list three alternating runs.
+1 to 2 ms. Cells list three alternating runs of commit f9c64e1.
 
 | Link | Design | Sent / required | Root CPU, ms | Leaf CPU, ms | p50, ms | p99, ms | Complete, % |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -81,11 +81,23 @@ Other jobs kept the load average between 14 and 98, and runs this short include 
 and noisy. A first attempt with 7 leaves at 200 requests per second was overloaded with either design: A completed 22% and
 B 50%.
 
-**B stays.** A sends a fifth more, because each root sends every row and revision itself, and that grows with the number of
-roots: 0.67x against 0.28x in the simulation of 150. The round trip that A saves was lost in the noise. It should matter on
-a link with a much longer delay and few roots.
+Both designs also had a bug in those runs. Cached rows had just become views of 4 MB slabs, and the trimmer reserved the rest
+of the slab for each payload, which took 40% of a lane's time. After the fix, in 42b6771, one run each at a load average of
+50 to 100:
 
-**`auto` is the default:** plain frames win on loopback, and only reuse works on the limited link.
+| Link | Design | Sent / required | Root CPU, ms | Leaf CPU, ms | p50, ms | p99, ms | Complete, % |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Loopback | Plain | 1.000 | 7.9 | 2.2 | 8.4 | 22 | 100 |
+| | A | 0.183 | 7.9 | 4.1 | 6.7 | 18 | 100 |
+| | B | 0.157 | 6.4 | 4.0 | 8.0 | 21 | 100 |
+| Limited | A | 0.185 | 6.6 | 4.0 | 7.1 | 20 | 100 |
+| | B | 0.157 | 6.4 | 4.3 | 10.7 | 45 | 100 |
+
+**B stays,** although A's median is 1 to 4 ms lower. A sends 17% more, because each root sends every row and revision itself,
+and that grows with the number of roots: 0.67x against 0.28x in the simulation of 150. A would suit a few roots on a link
+with a long delay.
+
+**`auto` is the default:** plain frames halve the leaves' CPU on loopback, and only reuse works on the limited link.
 
 ## Keeping the byte bound
 
