@@ -63,3 +63,6 @@ unknown; deoptimization of the reuse encoder on a new signature is a guess.
 
 Admission counts requests, not their rows' bytes. Hundreds of concurrent requests of 20,000 uncached candidates each could
 hold gigabytes of rows. This was not reproduced.
+
+Those runs also had a bug that reserved 4 MB per reuse payload. Without it, seed 3 passes, but 11 of its 13 late responses are
+still in the phase of the first canary.
