@@ -44,6 +44,6 @@ A fixed concurrency limit suits one machine size only. The usual adaptive limits
 partition or a stalled store drives to the deadline with no overload at all; the root would then refuse requests that it
 should answer with a list of missing partitions.
 
-The signal is therefore the time until the median partition has answered, less the wait for the store. The limit stays
+The signal is therefore the time until the median partition has answered, less the wait for a failed fetch. The limit stays
 lifted until two consecutive 100 ms windows have a quarter of their requests late. Then it is the rate of timely completions
 times 40% of the timeout.

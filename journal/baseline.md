@@ -1,0 +1,25 @@
+# Baseline
+
+Commit `9f0ee750bfdb` is the first on which `bin/trimfan bench run workloads/wanderpost.json` was seen to pass. Later versions
+are measured against it.
+
+Three runs on an otherwise idle virtual machine with 32 vCPUs (AMD EPYC, family 25) and Valkey, at 400 requests per second:
+
+| | run 1 | run 2 | run 3 |
+| --- | ---: | ---: | ---: |
+| Complete within 120 ms, of 23,999 | 99.996% | 100% | 99.992% |
+| Wrong scores, silent partial responses, stale rows | 0 | 0 | 0 |
+| Latency p50 / p99 / p99.9, ms | 15.7 / 34.6 / 51.5 | 13.9 / 25.9 / 39.7 | 14.7 / 26.8 / 36.0 |
+| Required and sent, MB per request | 9.88 | 9.88 | 9.88 |
+| Worst leaf's byte ratio | 1.001 | 1.001 | 1.001 |
+| CPU per request, root / leaves, ms | 12.9 / 14.9 | 11.2 / 13.6 | 11.6 / 13.9 |
+| Fetch, median ms | 3.5 | 3.0 | 3.2 |
+| End of fetch to first / last send, median ms | 1.7 / 7.5 | 1.5 / 6.6 | 1.6 / 7.1 |
+| Slowest rollback, s | 0.10 | 0.07 | 0.05 |
+
+The untrimmed payloads would be 47.9 MB per request. In each run's 15 s warm-up, 6,000 to 9,700 partition results missed the
+deadline.
+
+Earlier attempts on a machine that was also running builds failed the completeness floor: 71% at a load average of 105, and
+0.08% at 198, still with no wrong score. The second showed a fault: a frame that expired in a leaf's queue was failed over
+to the other replica, although its time was gone, and one leaf received 2.5 times its required bytes.
