@@ -1,26 +1,18 @@
 package io.trimfan.bench.roofline;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
-import io.trimfan.bench.driver.ChildProcess;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.ModelGenerator;
 import io.trimfan.bench.report.Report.Latency;
 import io.trimfan.bench.roofline.RooflineRoot.Job;
-import io.trimfan.bench.roofline.RooflineRoot.Load;
 import io.trimfan.bench.roofline.RooflineRoot.Partition;
 import io.trimfan.bench.workload.Traffic;
 import io.trimfan.bench.workload.Workload;
-import io.trimfan.launcher.NodeRole;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Measures what it costs only to move a workload's required bytes and scores between root and leaf processes. */
@@ -57,7 +49,7 @@ public final class Roofline implements AutoCloseable {
     private final Workload workload;
     private final Options options;
     private final double candidateCount;
-    private final ListMultimap<NodeRole, ChildProcess> processes = LinkedListMultimap.create();
+    private final MeasuredProcesses processes = new MeasuredProcesses();
 
     public Roofline(Workload workload, Options options) {
         this.workload = workload;
@@ -68,9 +60,7 @@ public final class Roofline implements AutoCloseable {
 
     /** Measures the closed-loop rate, and then the CPU time at {@code rate}, capped at half of the closed-loop rate. */
     public Result runMeasurements(double rate) {
-        for (int index = 0; index < options.rootCount(); index++) {
-            processes.put(NodeRole.ROOT, new ChildProcess(RooflineRoot.class, "-Xms64m"));
-        }
+        processes.startRoots(RooflineRoot.class, options.rootCount());
         List<Partition> partitions =
                 assignLeaves(options.remoteLeaves().isEmpty() ? startLeaves() : options.remoteLeaves());
         // Small frames get every process through the JIT's thresholds quickly.
@@ -90,10 +80,7 @@ public final class Roofline implements AutoCloseable {
     }
 
     private List<String> startLeaves() {
-        for (int index = 0; index < workload.partitionCount() * workload.replicaCount(); index++) {
-            processes.put(NodeRole.LEAF, new ChildProcess(RooflineLeaf.class, "-Xms32m", "-XX:ActiveProcessorCount=2"));
-        }
-        return processes.get(NodeRole.LEAF).stream()
+        return processes.startLeaves(RooflineLeaf.class, workload.partitionCount() * workload.replicaCount()).stream()
                 .map(leaf -> leaf.readReply(String.class))
                 .toList();
     }
@@ -118,38 +105,14 @@ public final class Roofline implements AutoCloseable {
     }
 
     private Point measureLoad(List<Partition> partitions, Load load) {
-        List<ChildProcess> roots = processes.get(NodeRole.ROOT);
         int replySize = (int) (candidateCount * Float.BYTES);
-        Job job = new Job(
-                partitions, replySize, options.laneCount(), load, options.congestionControl(), options.credentials());
-        roots.forEach(root -> root.sendCommand(job));
-        roots.forEach(root -> root.readReply(String.class));
-        Map<NodeRole, Long> startMillis = Maps.toMap(processes.keySet(), this::getCpuMillis);
-        roots.forEach(root -> root.sendCommand("start"));
-        double[] latencyMillis = roots.stream()
-                .flatMapToDouble(root -> Arrays.stream(root.readReply(double[].class)))
-                .toArray();
-        int requestCount = latencyMillis.length;
-        Map<String, Double> cpuMillis = new TreeMap<>();
-        startMillis.forEach((role, start) ->
-                cpuMillis.put(role.toString(), (double) (getCpuMillis(role) - start) / Math.max(1, requestCount)));
-        roots.forEach(root -> root.sendCommand("disconnect"));
-        return new Point(
-                load.concurrency(), requestCount / load.seconds(), Latency.of(Arrays.stream(latencyMillis)), cpuMillis);
-    }
-
-    private long getCpuMillis(NodeRole role) {
-        return processes.get(role).stream()
-                .mapToLong(process -> process.getHandle()
-                        .info()
-                        .totalCpuDuration()
-                        .orElseThrow()
-                        .toMillis())
-                .sum();
+        Job job =
+                new Job(partitions, replySize, options.laneCount(), options.congestionControl(), options.credentials());
+        return processes.measureLoads(job, List.of(load)).getFirst();
     }
 
     @Override
     public void close() {
-        processes.values().forEach(ChildProcess::close);
+        processes.close();
     }
 }

@@ -6,7 +6,9 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -16,23 +18,21 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ChildProcess} that sends prebuilt payloads to one replica of every partition, and counts the replies. */
-final class RooflineRoot {
+public final class RooflineRoot {
     private static final int DRAIN_TIMEOUT_SECONDS = 120;
 
     record Partition(int requestSize, List<String> leafAddresses) {}
-
-    /** Per lane: a closed loop of {@code concurrency} requests, or if that is 0, Poisson arrivals at {@code rate}. */
-    record Load(double seconds, int concurrency, double rate) {}
 
     record Job(
             List<Partition> partitions,
             int replySize,
             int laneCount,
-            Load load,
             String congestionControl,
             @Nullable Path credentials) {}
 
@@ -45,28 +45,42 @@ final class RooflineRoot {
     }
 
     private static void runJob(Job job) {
-        EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
-                job.laneCount(), new DefaultThreadFactory("lane", true), EpollIoHandler.newFactory());
         Credentials credentials = Credentials.load(job.credentials());
         // Partitions of one model share a payload, as they do in a real root.
         Map<Integer, ByteBuf> payloadBySize = Maps.toMap(
                 Lists.transform(job.partitions(), Partition::requestSize),
                 size -> Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(size)));
-        List<RooflineLane> lanes = Stream.generate(
-                        () -> new RooflineLane(eventLoops.next(), job, payloadBySize, credentials))
-                .limit(job.laneCount())
-                .toList();
+        runLanes(
+                EpollIoHandler.newFactory(),
+                job.laneCount(),
+                job.partitions().size(),
+                eventLoop -> new RooflineLane(eventLoop, job, payloadBySize, credentials));
+    }
+
+    /** Connects the lanes, and sends the loads of one {@link MeasuredProcesses#measureLoads} call. */
+    public static void runLanes(
+            IoHandlerFactory ioHandlers,
+            int laneCount,
+            int partitionCount,
+            Function<EventLoop, RequestSender> laneFactory) {
+        EventLoopGroup eventLoops =
+                new MultiThreadIoEventLoopGroup(laneCount, new DefaultThreadFactory("lane", true), ioHandlers);
+        Map<EventLoop, RequestSender> lanes =
+                Maps.toMap(Stream.generate(eventLoops::next).limit(laneCount).toList(), laneFactory::apply);
         ChildProcess.sendReply("connected");
+        int loadCount = ChildProcess.readCommand(Integer.class);
+        for (int index = 0; index < loadCount; index++) {
+            Load load = ChildProcess.readCommand(Load.class);
+            List<CompletableFuture<List<Double>>> results = lanes.entrySet().stream()
+                    .map(lane -> new LoadLoop(lane.getKey(), lane.getValue(), partitionCount, load)
+                            .sendLoad()
+                            .orTimeout((long) load.seconds() + DRAIN_TIMEOUT_SECONDS, SECONDS))
+                    .toList();
+            ChildProcess.sendReply(
+                    results.stream().flatMap(result -> result.join().stream()).toList());
+        }
         ChildProcess.readCommand(String.class);
-        ChildProcess.sendReply(lanes.stream()
-                .map(lane -> lane.sendLoad(job.load())
-                        .orTimeout((long) job.load().seconds() + DRAIN_TIMEOUT_SECONDS, SECONDS))
-                .toList()
-                .stream()
-                .flatMap(latencies -> latencies.join().stream())
-                .toList());
-        ChildProcess.readCommand(String.class);
-        lanes.forEach(RooflineLane::close);
+        lanes.values().forEach(RequestSender::close);
         var _ = eventLoops.shutdownGracefully();
     }
 }
