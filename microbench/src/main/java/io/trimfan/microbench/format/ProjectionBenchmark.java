@@ -38,7 +38,7 @@ public class ProjectionBenchmark extends ColdCacheBenchmark {
     @Benchmark
     public long touchRows() {
         @Nullable Row[] rows = requests.getNextSnapshot().candidates().rows();
-        
+
         long sum = 0;
         for (Row row : rows) {
             byte[] bytes = requireNonNull(row).getBytes();
