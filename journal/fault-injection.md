@@ -8,7 +8,7 @@ without slowing the main job's 4 GB/s between roots and leaves. These options we
 | Network namespaces with netem and nftables | Drops real packets, but needs privileges that laptops and CI containers lack. |
 | Fault switches inside the nodes | Tests code that production does not run, and cannot reach ZooKeeper or Valkey. |
 | A proxy on every link | Copies all traffic twice more, so the run would measure the proxy. |
-| **A proxy on the links that some event affects** | Chosen. Victims are drawn from the seed before the cluster starts. |
+| **A proxy on the links that some event affects** | Chosen. Targets are drawn from the seed before the cluster starts. |
 
 The proxy listens on 127.0.0.2 with the server's own port numbers, so it needs no ports of its own.
 

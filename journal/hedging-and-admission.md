@@ -32,7 +32,7 @@ Seed 1032 exceeded it, because a saved-up hedge is a large share of 40 frames. T
 check now runs that window without stragglers, at the same 1.1, and `everyLeafStaysWithinItsByteBoundDespiteStragglers`
 checks each leaf over 60 s with them.
 
-A review agreed that the first check was wrong, but found its replacement weaker: stragglers and row reuse went from 3,000
+The first check was wrong, but its replacement was weaker: stragglers and row reuse went from 3,000
 schedules to one seed with no fault or rollback before it. Both also summed the short window over all leaves. Now that window
 checks each leaf too, and every 43rd schedule, 1032 among them, continues for 30 s with stragglers and row reuse. All pass.
 A first version without the promise's 1 KB condition failed on seed 1930, where a leaf got 59 bytes over its bound: the size

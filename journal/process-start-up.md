@@ -48,8 +48,10 @@ root with a 512 MB cache and a fixed 3 GB heap served the main job's requests to
 
 All nine runs missed the completeness floor on the overloaded machine, so the latencies say little. G1 misses its
 target by a factor of 4 at best. ZGC costs 4 to 14% more CPU than Shenandoah, perhaps because its heap got no huge pages
-under the kernel's default `shmem_enabled=never`. It is the default because only its pauses stayed short when cores were
+under the kernel's default `shmem_enabled=never`. It became the default because only its pauses stayed short when cores were
 scarce. On a quiet machine Shenandoah may be the better choice; that is not measured.
+
+Roots have since moved to G1, because the cache now keeps its rows in slabs that G1 never copies.
 
 ## Ports
 

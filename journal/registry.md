@@ -3,7 +3,7 @@
 ## Problem
 
 The control plane must never lose an acknowledged change, must stay off the request path, and must serve 950 nodes.
-ZooKeeper was given by the design: it embeds in our jar, and many teams already run it. No other store was built or measured.
+ZooKeeper was fixed from the start: it embeds in our jar, and many teams already run it. No other store was built or measured.
 Timings below are from a shared 32-core machine at a load average of 25 to 100.
 
 ## Members with an empty or stale disk
