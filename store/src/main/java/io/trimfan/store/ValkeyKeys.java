@@ -35,8 +35,4 @@ final class ValkeyKeys {
     static long decodeLayoutField(byte[] field) {
         return HexFormat.fromHexDigitsToLong(new String(field, US_ASCII));
     }
-
-    static byte[] encodeSyncMarkerKey() {
-        return (PREFIX + "sync").getBytes(US_ASCII);
-    }
 }

@@ -1,5 +1,7 @@
 package io.trimfan.bench.check;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.trimfan.bench.generator.LinearSpec;
 import io.trimfan.bench.generator.ModelSpec;
 import io.trimfan.bench.generator.TreeSpec;
@@ -14,7 +16,6 @@ final class ReferenceModel {
     private final ScalarScorer scorer;
     private final Signature signature;
     private final String signatureId;
-    private final List<RowBlock.Slot> slots;
     private final List<RowBlock.Group> groups;
 
     ReferenceModel(ModelSpec spec, RowBlock.Layout layout) {
@@ -24,8 +25,8 @@ final class ReferenceModel {
         };
         signature = spec.getSignature();
         signatureId = signature.getId().toString();
-        slots = signature.getFeatures().stream().map(layout::getSlot).toList();
-        Set<RowBlock.Slot> readSlots = Set.copyOf(slots);
+        Set<RowBlock.Slot> readSlots =
+                signature.getFeatures().stream().map(layout::getSlot).collect(toSet());
         groups = layout.getGroups().stream()
                 .map(group -> new RowBlock.Group(
                         group.index(),
@@ -47,10 +48,6 @@ final class ReferenceModel {
     @Nullable
     Feature findFeature(String name) {
         return signature.findFeature(name);
-    }
-
-    List<RowBlock.Slot> getSlots() {
-        return slots;
     }
 
     /** Returns the groups that the model reads, each with only the slots that it reads. */
