@@ -2,8 +2,8 @@ package io.trimfan.root.api;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.trimfan.core.LruCache;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
@@ -26,8 +26,8 @@ final class WriteBatch {
     }
 
     // Deriving the layout of a wide group costs more than packing a small batch.
-    private static final LoadingCache<FeatureGroup, GroupLayout> LAYOUTS =
-            Caffeine.newBuilder().maximumSize(256).build(GroupLayout::of);
+    @GuardedBy("WriteBatch.class")
+    private static final LruCache<FeatureGroup, GroupLayout> LAYOUTS = new LruCache<>(256, GroupLayout::of);
 
     private final Scope scope;
     private final List<GroupWriter> writers;
@@ -38,8 +38,12 @@ final class WriteBatch {
         ApiLimits.checkCount("groups", groupNames.size(), ApiLimits.MAX_NAME_COUNT);
         this.scope = scope;
         writers = catalog.selectGroups(scope, groupNames).stream()
-                .map(group -> new GroupWriter(LAYOUTS.get(group)))
+                .map(group -> new GroupWriter(getLayout(group)))
                 .toList();
+    }
+
+    private static synchronized GroupLayout getLayout(FeatureGroup group) {
+        return LAYOUTS.getValue(group);
     }
 
     Field getField(String featureName) {
