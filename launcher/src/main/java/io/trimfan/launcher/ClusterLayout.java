@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster's nodes, and the addresses at which they reach each other. */
 record ClusterLayout(ClusterSpec spec, List<Node> nodes, Set<ProxiedLink> proxiedLinks) {
-    static ClusterLayout allocate(ClusterSpec spec, Set<ProxiedLink> proxiedLinks, PortAllocator ports) {
+    static ClusterLayout allocatePorts(ClusterSpec spec, Set<ProxiedLink> proxiedLinks, PortAllocator ports) {
         List<Node> nodes = new ArrayList<>();
         for (NodeRole role : List.of(NodeRole.REGISTRY, NodeRole.FEATURE_STORE, NodeRole.ROOT)) {
             spec.listNodeIds(role).forEach(id -> nodes.add(allocateNode(id, role, null, ports)));

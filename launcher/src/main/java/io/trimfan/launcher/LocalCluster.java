@@ -74,7 +74,7 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster create(ClusterSpec spec, Set<ProxiedLink> proxiedLinks) {
         PortAllocator ports = new PortAllocator();
         try {
-            ClusterLayout layout = ClusterLayout.allocate(spec, proxiedLinks, ports);
+            ClusterLayout layout = ClusterLayout.allocatePorts(spec, proxiedLinks, ports);
             layout.getDirectory().createLayout();
             layout.getSecrets().generateFiles(spec.listNodeIds(NodeRole.REGISTRY));
             layout.getDirectory().writeManifest(spec, layout.nodes());

@@ -81,7 +81,7 @@ public final class ModelManager {
     public void updateDesiredState(DesiredState update) {
         scheduler.execute(() -> {
             if (records.mergeState(update)) {
-                reconcile();
+                reconcileModels();
             }
         });
     }
@@ -90,11 +90,11 @@ public final class ModelManager {
     public void withdraw() {
         scheduler.execute(() -> {
             withdrawn = true;
-            reconcile();
+            reconcileModels();
         });
     }
 
-    private void reconcile() {
+    private void reconcileModels() {
         DesiredState desiredState = records.getDesiredState(identity.partition());
         Deployment deployment = desiredState.deployment();
         if (withdrawn || desiredState.topology().findModel(identity.partition()) == null) {
@@ -164,7 +164,7 @@ public final class ModelManager {
                                 failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure);
                         scheduler.schedule(retryDelayNanos, () -> retryLoad(name, retryDelayNanos));
                     }
-                    reconcile();
+                    reconcileModels();
                 }));
     }
 
@@ -181,7 +181,7 @@ public final class ModelManager {
             startLoad(name, Math.min(2 * previousDelayNanos, MAX_RETRY_DELAY_NANOS));
         } else {
             pendingLoads.remove(name);
-            reconcile();
+            reconcileModels();
         }
     }
 
@@ -193,7 +193,7 @@ public final class ModelManager {
             drainingModels.addFirst(activeModel);
             scheduler.schedule(DRAIN_PERIOD.toNanos(), () -> {
                 drainingModels.removeLast();
-                reconcile();
+                reconcileModels();
             });
         }
         activeModel = model;

@@ -32,7 +32,7 @@ class FaultInjectorTest {
             """.getBytes(UTF_8));
 
     @Test
-    void faultsAffectTheirVictimsAndNoOtherNode() throws IOException {
+    void faultsAffectTheirTargetsAndNoOtherNode() throws IOException {
         try (FaultInjector injector = FaultInjector.start(
                         WORKLOAD,
                         TestCluster.createSpec(1).replicaCount(1).rootCount(2).build());
@@ -68,7 +68,7 @@ class FaultInjectorTest {
         }
     }
 
-    /** Returns the victim's ID. */
+    /** Returns the target's ID. */
     private static String injectFault(FaultInjector injector, int eventIndex) {
         injector.injectFault((Event.Fault) WORKLOAD.events().get(eventIndex));
         return injector.getFaults().getLast().nodeIds().getFirst();

@@ -38,7 +38,7 @@ public record Frame(ByteBuf header, Payload body) {
     }
 
     /** Completes {@code header}. The frame takes ownership of both buffers. */
-    static Frame seal(int type, ByteBuf header, Payload body) {
+    static Frame of(int type, ByteBuf header, Payload body) {
         int headerLength = header.writerIndex();
         header.setByte(HEADER_LENGTH_OFFSET, headerLength)
                 .setByte(TYPE_OFFSET, type)

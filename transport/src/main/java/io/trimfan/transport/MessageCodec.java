@@ -57,16 +57,16 @@ public final class MessageCodec {
                     .writeIntLE(request.timeoutMicros())
                     .writeIntLE(request.rowCount())
                     .writeIntLE(request.requiredBytes());
-            return Frame.seal(SCORE_REQUEST, header, request.payload().retainView());
+            return Frame.of(SCORE_REQUEST, header, request.payload().retainView());
         }
         if (message instanceof CacheQuery query) {
             header.writeLongLE(query.requestId());
             SignatureCodec.writeId(header, query.signatureId());
-            return Frame.seal(CACHE_QUERY, header, query.keyHashes().retainView());
+            return Frame.of(CACHE_QUERY, header, query.keyHashes().retainView());
         }
         ByteBuf body = Payload.allocateBuffer(INITIAL_BODY_CAPACITY);
         int type = writeMessage(message, header, body);
-        return Frame.seal(type, header, Payload.of(body));
+        return Frame.of(type, header, Payload.of(body));
     }
 
     private static int writeMessage(Message message, ByteBuf fields, ByteBuf body) {

@@ -95,7 +95,7 @@ class MessageCodecTest {
         }
         int type = random.nextInt(4) == 0 ? random.nextInt(20) : original.getType();
         int bodyLength = random.nextBoolean() ? body.readableBytes() : random.nextInt(body.readableBytes() + 1);
-        Frame mutated = Frame.seal(type, original.header(), Payload.of(body.slice(0, bodyLength)));
+        Frame mutated = Frame.of(type, original.header(), Payload.of(body.slice(0, bodyLength)));
 
         Throwable failure = Assertions.catchThrowable(() -> MessageCodec.decode(mutated));
         if (failure != null) {

@@ -51,7 +51,7 @@ public final class FaultInjector implements AutoCloseable {
 
     /** Starts the cluster, with a proxy on the links that an isolate or slow event of {@code workload} affects. */
     public static FaultInjector start(Workload workload, ClusterSpec spec) {
-        FaultPlan plan = FaultPlan.draw(workload.events(), workload.seed(), spec);
+        FaultPlan plan = FaultPlan.drawPlan(workload.events(), workload.seed(), spec);
         FaultInjector injector = new FaultInjector(workload, plan, LocalCluster.create(spec, plan.getLinks()));
         try {
             injector.startProxy(plan.getLinks());
@@ -96,7 +96,7 @@ public final class FaultInjector implements AutoCloseable {
     public synchronized void beginRun() {
         pendingFaults.stream()
                 .filter(fault -> fault.event() instanceof Event.Kill kill && kill.disk() == Event.Disk.STALE)
-                .flatMap(fault -> fault.victims().stream())
+                .flatMap(fault -> fault.targets().stream())
                 .distinct()
                 .forEach(disks::saveStaleCopy);
     }
@@ -109,38 +109,38 @@ public final class FaultInjector implements AutoCloseable {
                 .orElseThrow(() -> new IllegalArgumentException(event + " is not a pending event of the workload"));
         pendingFaults.remove(fault);
         Consumer<String> endRecorder = log.recordStart(fault);
-        for (String victim : fault.victims()) {
-            Recovery recovery = applyFault(fault, victim);
+        for (String target : fault.targets()) {
+            Recovery recovery = applyFault(fault, target);
             findDuration(event)
                     .ifPresent(duration -> recoveries.execute(() -> {
                         try {
                             Thread.sleep(duration);
                             recovery.run();
-                            endRecorder.accept(victim);
+                            endRecorder.accept(target);
                         } catch (InterruptedException _) {
                             // The run is over.
                         } catch (RuntimeException e) {
-                            recoveryErrors.add("%s did not recover: %s".formatted(victim, e.getMessage()));
+                            recoveryErrors.add("%s did not recover: %s".formatted(target, e.getMessage()));
                         }
                     }));
         }
     }
 
-    private Recovery applyFault(PlannedFault fault, String victim) {
+    private Recovery applyFault(PlannedFault fault, String target) {
         return switch (fault.event()) {
             case Event.Kill kill -> {
-                killedNodes.add(victim);
-                cluster.killNode(victim);
-                yield () -> restartNode(victim, kill.disk());
+                killedNodes.add(target);
+                cluster.killNode(target);
+                yield () -> restartNode(target, kill.disk());
             }
             case Event.Pause _ -> {
-                pausedNodes.add(victim);
-                cluster.pauseNode(victim);
-                yield () -> resumeNode(victim);
+                pausedNodes.add(target);
+                cluster.pauseNode(target);
+                yield () -> resumeNode(target);
             }
             case Event.Isolate _ -> delays.addDelay(fault::affectsLink, Forwarder.BLOCKED)::run;
             case Event.Slow slow ->
-                delays.addDelay((sender, _) -> sender.equals(victim), Math.round(slow.delayMillis() * 1e6))::run;
+                delays.addDelay((sender, _) -> sender.equals(target), Math.round(slow.delayMillis() * 1e6))::run;
         };
     }
 

@@ -17,11 +17,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Records when each fault affected each victim, and derives the times at which responses could not be complete. */
+/** Records when each fault affected each target, and derives the times at which responses could not be complete. */
 final class FaultLog {
-    private record Entry(PlannedFault fault, Instant start, Map<String, Instant> endByVictim) {
-        Instant getEnd(String victim, Instant now) {
-            return endByVictim.getOrDefault(victim, now);
+    private record Entry(PlannedFault fault, Instant start, Map<String, Instant> endByTarget) {
+        Instant getEnd(String target, Instant now) {
+            return endByTarget.getOrDefault(target, now);
         }
     }
 
@@ -36,27 +36,27 @@ final class FaultLog {
         this.clock = clock;
     }
 
-    /** Records that {@code fault} starts now, and returns the action that records its end for one victim. */
+    /** Records that {@code fault} starts now, and returns the action that records its end for one target. */
     synchronized Consumer<String> recordStart(PlannedFault fault) {
         Entry entry = new Entry(fault, clock.instant(), new HashMap<>());
         entries.add(entry);
-        return victim -> recordEnd(entry, victim);
+        return target -> recordEnd(entry, target);
     }
 
-    private synchronized void recordEnd(Entry entry, String victim) {
-        entry.endByVictim().put(victim, clock.instant());
+    private synchronized void recordEnd(Entry entry, String target) {
+        entry.endByTarget().put(target, clock.instant());
     }
 
     synchronized List<FaultInterval> getFaults() {
         Instant now = clock.instant();
         List<FaultInterval> faults = new ArrayList<>();
         for (Entry entry : entries) {
-            List<String> victims = entry.fault().victims();
-            Instant end = victims.stream()
-                    .map(victim -> entry.getEnd(victim, now))
+            List<String> targets = entry.fault().targets();
+            Instant end = targets.stream()
+                    .map(target -> entry.getEnd(target, now))
                     .max(Instant::compareTo)
                     .orElseThrow();
-            faults.add(new FaultInterval(describeFault(entry.fault().event()), victims, entry.start(), end));
+            faults.add(new FaultInterval(describeFault(entry.fault().event()), targets, entry.start(), end));
         }
         return faults;
     }
@@ -80,7 +80,7 @@ final class FaultLog {
         for (String replicaId : replicaIds) {
             RangeSet<Instant> replicaOut = TreeRangeSet.create();
             for (Entry entry : entries) {
-                if (entry.fault().victims().contains(replicaId)
+                if (entry.fault().targets().contains(replicaId)
                         && preventsServing(entry.fault().event())) {
                     replicaOut.add(Range.closedOpen(entry.start(), entry.getEnd(replicaId, now)));
                 }

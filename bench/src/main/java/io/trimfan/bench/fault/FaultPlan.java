@@ -17,24 +17,24 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
- * The victims of every fault of a workload, drawn from its seed before the cluster starts. Knowing them in advance
+ * The targets of every fault of a workload, drawn from its seed before the cluster starts. Knowing them in advance
  * keeps every other link off the proxy, which could not carry the main job's 4 GB/s without distorting it.
  */
 record FaultPlan(List<PlannedFault> faults) {
-    /** A fault, its victims, and the links that it blocks or delays. */
-    record PlannedFault(Event.Fault event, List<String> victims, Set<ProxiedLink> links) {
+    /** A fault, its targets, and the links that it blocks or delays. */
+    record PlannedFault(Event.Fault event, List<String> targets, Set<ProxiedLink> links) {
         boolean affectsLink(String nodeId, String peerId) {
             return links.contains(new ProxiedLink(nodeId, peerId)) || links.contains(new ProxiedLink(peerId, nodeId));
         }
     }
 
-    static FaultPlan draw(List<Event> events, long seed, ClusterSpec spec) {
+    static FaultPlan drawPlan(List<Event> events, long seed, ClusterSpec spec) {
         RandomGenerator random = new SplittableRandom(seed);
         List<PlannedFault> faults = new ArrayList<>();
         for (Event event : events) {
             if (event instanceof Event.Fault fault) {
-                List<String> victims = drawVictims(fault, spec, random);
-                faults.add(new PlannedFault(fault, victims, findAffectedLinks(fault, victims, spec)));
+                List<String> targets = drawTargets(fault, spec, random);
+                faults.add(new PlannedFault(fault, targets, findAffectedLinks(fault, targets, spec)));
             }
         }
         return new FaultPlan(faults);
@@ -44,7 +44,7 @@ record FaultPlan(List<PlannedFault> faults) {
         return faults.stream().flatMap(fault -> fault.links().stream()).collect(Collectors.toSet());
     }
 
-    private static List<String> drawVictims(Event.Fault fault, ClusterSpec spec, RandomGenerator random) {
+    private static List<String> drawTargets(Event.Fault fault, ClusterSpec spec, RandomGenerator random) {
         List<String> candidates = new ArrayList<>(listCandidates(fault, spec, random));
         if (candidates.isEmpty()) {
             throw invalidArgument(
@@ -74,10 +74,10 @@ record FaultPlan(List<PlannedFault> faults) {
                 .toList();
     }
 
-    private static Set<ProxiedLink> findAffectedLinks(Event.Fault fault, List<String> victims, ClusterSpec spec) {
+    private static Set<ProxiedLink> findAffectedLinks(Event.Fault fault, List<String> targets, ClusterSpec spec) {
         return listAllLinks(spec).stream()
-                .filter(link -> (victims.contains(link.clientId()) && affectsPeer(fault, link.serverId(), spec))
-                        || (victims.contains(link.serverId()) && affectsPeer(fault, link.clientId(), spec)))
+                .filter(link -> (targets.contains(link.clientId()) && affectsPeer(fault, link.serverId(), spec))
+                        || (targets.contains(link.serverId()) && affectsPeer(fault, link.clientId(), spec)))
                 .collect(Collectors.toSet());
     }
 

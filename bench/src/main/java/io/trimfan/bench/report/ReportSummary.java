@@ -12,7 +12,7 @@ import java.util.Map;
 public final class ReportSummary {
     private ReportSummary() {}
 
-    public static String format(Report report) {
+    public static String formatReport(Report report) {
         StringBuilder text = new StringBuilder();
         describeFigures(report).forEach((label, value) -> text.append(formatText("%-13s %s%n", label, value)));
 

@@ -52,10 +52,10 @@ class FaultLogTest {
                 .containsExactly(new FaultInterval("root r0 is out", List.of("r0"), Instant.EPOCH, now));
     }
 
-    private void recordFault(Event.Fault event, int startSecond, int endSecond, String... victims) {
+    private void recordFault(Event.Fault event, int startSecond, int endSecond, String... targets) {
         now = Instant.ofEpochSecond(startSecond);
-        Consumer<String> endRecorder = log.recordStart(new PlannedFault(event, List.of(victims), Set.of()));
+        Consumer<String> endRecorder = log.recordStart(new PlannedFault(event, List.of(targets), Set.of()));
         now = Instant.ofEpochSecond(endSecond);
-        List.of(victims).forEach(endRecorder);
+        List.of(targets).forEach(endRecorder);
     }
 }

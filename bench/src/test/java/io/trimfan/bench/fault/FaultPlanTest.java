@@ -23,7 +23,7 @@ class FaultPlanTest {
         Event.Fault fault = new Event.Pause(0, Role.LEAF, 3, null, 1);
 
         assertThat(drawFault(fault, seed)).isEqualTo(drawFault(fault, seed));
-        assertThat(drawFault(fault, seed).victims())
+        assertThat(drawFault(fault, seed).targets())
                 .map(id -> id.substring(0, 2))
                 .containsExactly("p0", "p1", "p2");
     }
@@ -32,16 +32,16 @@ class FaultPlanTest {
     void partitionRestrictsTheDrawAndSignalsNeedNoProxy() {
         PlannedFault fault = drawFault(new Event.Pause(0, Role.LEAF, 2, 1, 1), 1);
 
-        assertThat(fault.victims()).containsExactly("p1-0", "p1-1");
+        assertThat(fault.targets()).containsExactly("p1-0", "p1-1");
         assertThat(fault.links()).isEmpty();
     }
 
     @Test
-    void isolationAffectsOnlyLinksBetweenVictimsAndTheOtherRole() {
+    void isolationAffectsOnlyLinksBetweenTargetsAndTheOtherRole() {
         PlannedFault fault = drawFault(new Event.Isolate(0, Role.LEAF, 1, null, Role.ROOT, 1), 1);
-        String victim = fault.victims().getFirst();
+        String target = fault.targets().getFirst();
 
-        assertThat(fault.links()).containsOnly(new ProxiedLink("r0", victim), new ProxiedLink("r1", victim));
+        assertThat(fault.links()).containsOnly(new ProxiedLink("r0", target), new ProxiedLink("r1", target));
     }
 
     @Test
@@ -51,7 +51,7 @@ class FaultPlanTest {
         assertThat(fault.links())
                 .hasSize(1 + 6 + 3)
                 .contains(new ProxiedLink(
-                        ProxiedLink.EXTERNAL_CLIENT, fault.victims().getFirst()));
+                        ProxiedLink.EXTERNAL_CLIENT, fault.targets().getFirst()));
     }
 
     @Test
@@ -63,6 +63,6 @@ class FaultPlanTest {
     }
 
     private static PlannedFault drawFault(Event.Fault fault, long seed) {
-        return FaultPlan.draw(List.of(fault), seed, SPEC).faults().getFirst();
+        return FaultPlan.drawPlan(List.of(fault), seed, SPEC).faults().getFirst();
     }
 }

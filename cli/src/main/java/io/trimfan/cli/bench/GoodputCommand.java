@@ -69,7 +69,7 @@ final class GoodputCommand implements Callable<Integer> {
         output.printResult(
                 result,
                 () -> output.printLine(
-                        "%s%ngoodput %s requests/s", ReportSummary.format(result.report()), result.goodput()));
+                        "%s%ngoodput %s requests/s", ReportSummary.formatReport(result.report()), result.goodput()));
         reports.writeFiles(result, result.report());
         return reports.reportViolations(result.report().violations());
     }

@@ -73,7 +73,7 @@ final class ReportOptions {
 
     /** Prints and writes {@code report}, and returns the command's exit code. */
     int publishReport(Report report, OutputOption output) throws IOException {
-        output.printResult(report, () -> output.printLine("%s", ReportSummary.format(report)));
+        output.printResult(report, () -> output.printLine("%s", ReportSummary.formatReport(report)));
         writeFiles(report, report);
         return reportViolations(report.violations());
     }

@@ -37,7 +37,7 @@ final class ClusterStartCommand implements Runnable {
                 output.printLine(
                         "%d processes are ready. Status page: %s",
                         cluster.getNodes().size(), cluster.getHttpUri("r0", "/"));
-                output.printLine("export TRIMFAN_CLUSTER=%s", ShellWords.quote(cluster.getClusterFilePath()));
+                output.printLine("export TRIMFAN_CLUSTER=%s", ShellWords.quoteWord(cluster.getClusterFilePath()));
             });
         }
     }

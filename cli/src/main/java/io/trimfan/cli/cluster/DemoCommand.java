@@ -63,7 +63,7 @@ public final class DemoCommand implements Callable<Integer> {
         output.printLine("");
         report.events()
                 .forEach(event -> output.printLine("at %4.1f s     %s", event.startSecond(), event.description()));
-        output.printLine("%s", ReportSummary.format(report));
+        output.printLine("%s", ReportSummary.formatReport(report));
     }
 
     private static String describeNextSteps(LocalCluster cluster) {
@@ -79,7 +79,7 @@ public final class DemoCommand implements Callable<Integer> {
                 """.formatted(
                         cluster.getHttpUri("r0", "/"),
                         cluster.getHttpUri("r0", "/v1/score"),
-                        ShellWords.quote(cluster.getClusterFilePath()),
-                        ShellWords.quote(cluster.getSpec().directory()));
+                        ShellWords.quoteWord(cluster.getClusterFilePath()),
+                        ShellWords.quoteWord(cluster.getSpec().directory()));
     }
 }

@@ -4,7 +4,7 @@ package io.trimfan.cli.cluster;
 final class ShellWords {
     private ShellWords() {}
 
-    static String quote(Object value) {
+    static String quoteWord(Object value) {
         String text = value.toString();
         return text.matches("[\\w@/.:=-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
     }
