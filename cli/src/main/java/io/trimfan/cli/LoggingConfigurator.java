@@ -40,6 +40,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         rootLogger.setLevel(Level.toLevel(System.getenv("TRIMFAN_LIBRARY_LOG_LEVEL"), isNode ? Level.WARN : Level.OFF));
         context.getLogger("io.trimfan")
                 .setLevel(Level.toLevel(System.getenv("TRIMFAN_LOG_LEVEL"), isNode ? Level.INFO : Level.WARN));
+        // Without a quorum, it warns of every connection attempt: over 1,000 per second from 950 nodes.
+        context.getLogger("org.apache.zookeeper.server.NIOServerCnxn").setLevel(Level.ERROR);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 }

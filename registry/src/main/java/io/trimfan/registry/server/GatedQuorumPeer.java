@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
@@ -65,6 +66,16 @@ final class GatedQuorumPeer extends QuorumPeer {
         try {
             return new MemberStatus(
                     options.id(), getCurrentEpoch(), electionZxid, isVerified, isServing(), override.isPresent());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void setTxnFactory(FileTxnSnapLog defaultLog) {
+        try {
+            defaultLog.close();
+            super.setTxnFactory(new SyncedSnapshotLog(options.dataDirectory()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
