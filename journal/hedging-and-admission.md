@@ -17,7 +17,7 @@ its connection on that lane, and is hedged if the other replica's budget allows.
 | Plus an unbudgeted failover at half the timeout, to a replica that is not ejected | 3,000 of 3,000 pass. Chosen. |
 
 The last rule cannot amplify overload much: an ejected replica gets no new requests, so only those already in flight fail
-over, and under overload both replicas are ejected.
+over, and under overload both replicas are ejected. That proved wrong on a congested link; see separate-machines.md.
 
 An ejected replica returns when a heartbeat comes back within the hedge delay. Trial requests were the alternative, but each
 would cost a hedge of 250 KB and a slow response.

@@ -1,0 +1,189 @@
+# Separate machines
+
+## Problem
+
+Loopback hides the root's network link, which limits a real deployment. These runs put roots, leaves, store shards, registry
+members and drivers on separate virtual machines. docs/capacity.md has the machines and the resulting sizing.
+
+The machines share their hosts, and their traffic passes through user-space tunnels. One root's link carried 0.69 GB/s and
+seven minutes later 0.51; another's fell from 0.55 to 0.16. Each run was made once, so small differences mean nothing.
+The code changed between runs: roots used ZGC up to and including the fault run, and G1 from 16 roots on.
+No run had a wrong score, a silent partial response or a stale row.
+
+Cells such as `20: 40/286` give the rate per second, then incomplete and sent requests. A step lasted 5 to 15 s unless noted.
+
+## Failures and fixes
+
+### Loading into a store with rows never finished
+
+`bench prepare` hung twice. Its parallel stream filled the common pool with threads that waited for the store's writer.
+The writer waited for an existing layout, which was to be parsed on the common pool. Layouts are now parsed on a virtual
+thread. An empty store has no layouts to load, which is why no local run had met this.
+
+### Page faults
+
+The first write to a page cost 4 to 6 ms per MB. A root's heap grew during requests, so projection had a p99 of 43 to 102 ms.
+With `-Xms3g -Xmx3g -XX:+AlwaysPreTouch` it was 11 ms.
+
+### Hedges kept the link congested
+
+A queue on the root's link makes all 40 partitions late together. The root ejected their connections, hedged, and at half the
+timeout failed over, all through the same link. The assumption that overload ejects both replicas was wrong: an ejection is
+per lane and starts at 25 ms, and a lane saw a request only every 150 ms.
+
+Now nothing is late until a quarter of the partitions have answered and as much time again has passed. A quarter still
+answers when one of two zones is lost. With fewer than 8 partitions the rule is off.
+
+| One root, reuse, 120 ms | Complete | Ejections | Hedges | Failovers | Steps |
+| --- | --- | --- | --- | --- | --- |
+| First run, everything cold | 11% | 42,844 | 3,152 | 15,954 | 10: 87/100, 20: 49/190, 40: 332/399, 60: 618/630, 80: 795/806 |
+| Heap touched in advance | 59% | 39,934 | 4,839 | 15,317 | 10: 11/48, 20: 40/286, 30: 89/465, 40: 185/583, 50: 287/729, 60: 616/909 |
+| Plus the quartile rule | 85% | 2,282 | 1,972 | 143 | 10: 19/60, 20: 11/287, 30: 60/449, 40: 50/559, 50: 106/723, 60: 209/886 |
+
+The leaves' caches and compiled code also grew warmer from run to run, and the last build no longer failed over after an
+expired frame. The fall in ejections is the rule's own effect. A 35 s run at 20 per second between the first two was used for
+profiling only; it missed 1,512 of 28,680 partitions.
+
+### Overload of the link was not refused
+
+With plain frames at 40 to 100 per second, all 1,376 requests were late and none was refused. There were two causes:
+
+- Admission subtracted the wait for the store, which the same link delays. It now subtracts only a failed fetch.
+- Its limit never fell below one request per lane, and eight plain requests are 160 ms of such a link. That minimum now
+  halves while lateness persists, down to 2.
+
+**This is only partly fixed.** With an interim form of the first change, a root at 100 per second and a 500 ms deadline refused
+456 of 740 requests, but completed only 20. A request returns its permit at the deadline while its bytes stay in the socket
+buffers, and responses queue on the same link unseen. A limit on unanswered bytes per root is the next thing to try.
+
+### A trimmed row reserved a whole slab
+
+When the root's cache moved its rows into 4 MB slabs, row reuse still sized its output by the rest of the input array, and
+allocated megabytes per signature. Scores stayed right, so no test failed. At 16 roots the fix cut the median time to the
+last query from 10.7 to 1.3 ms, and root CPU from 38 to 19 ms per request.
+
+### Two registry members did not start after a power loss
+
+ZooKeeper writes a new member's `snapshot.0` without fsync. Four minutes after the registry was created, a power loss left that
+file empty on two members, which then refused their intact logs. The same fault had passed earlier, on a registry that was
+half an hour old. `SyncedSnapshotLog` now syncs every snapshot. The run was repeated on a registry under three minutes old, and
+all members recovered. No test in the repository covers this, because it needs a disk that drops unsynced writes.
+
+The surviving member logged 269,000 lines in 90 s, two per connection attempt. That warning is now off.
+
+### What remains is mostly the machines
+
+Bursts of late responses remained at a third of the link's throughput. Garbage collection was the first guess, but the longest
+pause was 0.2 ms. A probe on the root timed TCP handshakes to four machines during two runs of about 55 s (40: 207/2,209 on
+the slow root, 50: 122/2,466 on a faster one). In the bad seconds, handshakes to all four took tens of milliseconds instead of
+3 to 10. In the second run the worst seconds were those in which the hypervisor took about one of the eight cores. The roofline
+alone has a p99 of 75 to 430 ms at half of its throughput or less.
+
+So the runs below also use a 500 ms deadline, which shows throughput apart from those stalls.
+
+## One root
+
+| Payloads | Link, GB/s | Deadline | Steps |
+| --- | --- | --- | --- |
+| Plain | 0.29 | 120 ms | 10: 24/148, 15: 48/169, 20: 143/241, 30: 308/326, 40: 420/420 |
+| Plain | 0.5 to 0.7 | 120 ms | 10: 0/120, 20: 61/275, 30: 124/312, 40: 336/336, 60: 450/450, 100: 590/590 |
+| Reuse | 0.5 to 0.7 | 120 ms | 30: 5/299, 45: 12/445, 60: 20/535, 80: 51/808, 100: 241/816, 130: 656/821, 200: 1,150/1,260 |
+| Reuse | 0.5 | 120 ms | 10: 0/162, 20: 0/308, 30: 0/442 |
+| Reuse | 0.5 | 500 ms | 40: 0/297, 60: 0/461, 80: 0/669, 100: 344/836, 120: 558/955, 140: 675/840, 200: 976/1,202 |
+| Plain | 0.5 | 500 ms | 15: 0/119, 22: 21/182, 30: 5/245, 40: 59/313, 50: 188/303, 100: 720/740 |
+| Untrimmed | 0.5 | 500 ms | 1: 3/18, 2: 0/16, 4: 6/42, 8: 22/40 |
+
+In the first and third plain runs, the worst leaf received 1.15 and 1.11 times its required bytes. Both include steps far
+above capacity that were not marked as overload. An untrimmed request took 139 ms at the median even at 1 per second.
+
+## Congestion control
+
+The roofline on four roots at once, with 2 requests open, in GB/s; then its median latency at up to 20 per second.
+
+| Algorithm | Throughput | Median, ms |
+| --- | --- | --- |
+| reno | 0.33, 0.51, 0.40, 0.16 | 48, 32, 61, 65 |
+| cubic | 0.33, 0.42, 0.35, 0.27 | 58, 34, 46, 59 |
+| bbr | 0.33, 0.41, 0.35, 0.24 | 66, 44, 59, 89 |
+
+Throughput does not separate them. BBR was slower at the median on three of four roots, so reno stays. These links have an MTU
+of 60,000 bytes, where the initial window holds a whole frame, so they say nothing about slow start on an ordinary network.
+
+## Four roots
+
+Links of 0.16 to 0.51 GB/s, row reuse, and the same 80 leaves.
+
+| Deadline | Steps |
+| --- | --- |
+| 500 ms | 100: 0/807, 160: 0/1,283, 240: 0/1,908, 320: 139/2,579, 400: 1,008/3,169, 480: 1,763/2,895 |
+| 120 ms | 40: 3/551, 80: 2/1,210, 120: 10/1,814 |
+
+## Sixteen roots
+
+Row reuse, 316 leaves on 158 machines, 12 store shards and 4 drivers. Eight links carried 0.31 to 0.66 GB/s; the other eight
+roofline runs failed, because two more leaf machines had not started.
+
+| Build | Deadline | Steps |
+| --- | --- | --- |
+| With the slab defect, cold | 500 ms | 100: 4/794, 300 (22 s): 229/6,770, 400: 5/3,152, 640: 179/5,045, 960: 1,512/7,663, 1,280: 2,850/7,653 |
+| | 120 ms | 320: 95/3,912, 480: 343/7,255 |
+| Fixed, new roots | 500 ms | 200: 15/1,160, 400 (20 s): 177/7,988, 640: 520/5,083, 960: 690/7,625, 1,280: 1,200/7,728 |
+| | 120 ms | 320: 116/3,150, 480: 311/7,018 |
+
+No step reached 99.9%, so **the target of 85% of linear goodput is not met**. Complete responses per second reached 81% of
+linear. In the last two runs each root answered about 2,600 requests, and the counts with a missing partition were 3, 8, 12,
+28, 50, 56, 79, 86, 104, 109, 111, 130, 164, 182, 308 and 472. That points to individual machines more than to a shared limit,
+but no run with equal links confirms it.
+
+## Faults
+
+Four roots at 96 per second, which is 80% of the highest rate tried at 120 ms, for 250 s with the main job's rollouts. Of 24,147
+requests 95.7% were complete, so the run failed the completeness floor. All 929 million scores were right. Roots and leaves had
+started a minute earlier, and the first 32 s lost 17% with or without a fault. "Five machines" hold one replica of ten partitions.
+
+| Seconds | Fault | Incomplete requests / p99 in ms, for each second |
+| --- | --- | --- |
+| 0-10 | None | 29/331 13/154 16/161 14/302 20/207 28/145 21/179 11/155 12/142 12/158 22/499 |
+| 11-23 | Five machines partitioned both ways | 27/269 11/187 8/133 16/137 7/155 2/124 2/179 9/157 16/156 11/134 8/145 20/367 26/174 |
+| 31-39 | Packets from five machines to the roots dropped | 23/159 4/145 2/118 6/175 1/96 2/119 1/232 0/98 0/80 |
+| 47-55 | Packets from the roots to five machines dropped | 13/165 8/173 0/98 12/158 0/80 7/157 0/82 0/94 0/94 |
+| 61-73 | Registry partitioned from all | 0/105 0/79 12/177 0/75 5/134 1/121 3/118 0/76 0/65 0/80 0/96 3/125 0/79 |
+| 79-87 | One leaf machine: 5% loss, 30 ms delay | 7/137 0/88 0/103 0/109 5/123 1/120 0/94 0/98 0/102 |
+| 93-101 | All leaf machines: 1% loss, 2 ms delay | 6/142 4/134 3/111 1/115 2/118 10/157 1/117 13/158 3/131 |
+| 108-120 | Power loss on two leaf machines, restart after 4 s | 0/115 0/77 4/148 0/80 0/84 1/120 0/98 0/97 2/121 0/114 0/88 0/110 0/92 |
+| 128-134 | Power loss on the member that led when the run began | 5/139 0/95 9/157 0/65 0/84 6/140 2/180 |
+| 144-152 | Power loss on all members, just after a publish | 0/74 0/92 0/70 0/98 8/141 9/124 1/166 0/68 0/62 |
+| 162-172 | Clocks of eight machines of every server role moved by an hour | 4/164 2/115 0/91 0/99 0/105 0/105 9/133 0/89 0/103 2/135 0/91 |
+| 178-186 | A leaf machine destroyed | 0/108 1/112 0/116 0/101 0/90 9/160 1/117 0/101 0/97 |
+| 216-227 | Its replacement starts | 0/107 0/100 0/78 0/92 0/119 0/75 0/89 2/113 0/73 0/61 0/64 0/74 |
+| 228-239 | None | 5/138 19/218 2/116 1/110 0/77 0/81 7/162 0/101 0/64 0/72 7/239 0/77 |
+
+About 2% were incomplete without any fault, so this run cannot show whether a fault costs less than that. Only loss on every
+machine, at 5%, stands out. The rollback at second 25 took 0.12 s, and all 80 leaves were ready at the end.
+
+The published version survived the power loss byte for byte. The three store shards, with `appendfsync always`, lost power
+within a second of `features load` returning, and had all 1,000 new keys afterwards. The replacement delayed that step until
+after the traffic had ended, so it has no completeness figure.
+
+This run had the slab defect described above, and was not repeated.
+
+## Many processes
+
+`workloads/full-topology.json` on the same 195 machines, with one lane per root. All 14 canaries ran at once.
+
+| Roots, leaves | Rate | Requests | Complete | p99 | Slowest rollback | Power loss on all registry members |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| 6, 320 | 300 | 10,843 | 99.95% | 40 ms | 0.11 s | None |
+| 150, 796 | 1,500 | 90,071 | 99.19% | 113 ms | 0.45 s | At second 39; the registry did not return |
+| 150, 796 | 750 | 45,054 | 99.19% | 109 ms | 8.4 s | At second 28; started at 30, quorum at 36 |
+
+Both large runs failed the completeness floor. Ten roots shared each 8-core machine, and each got 5 to 10 requests per second.
+In the last run the roots counted 99.87% of their responses as having every partition, with a p99 of 51 ms, so most of the
+delay was between them and the drivers. Its cause was not found.
+
+The driver issues the 14 rollbacks one after another, which took 2.9 s in all. In the last run they began while the registry
+was down, and the first ended 2.7 s after the quorum formed. Clients did not notice either outage: 0.9% of the requests were
+incomplete during the first, and 1.0% during the second, against 0.8% over each whole run.
+
+Of the expected problems, none appeared: replica subsets keep a lane at 120 connections, and no leaf failed to fetch its
+artifact. docs/capacity.md has the control plane's cost.
