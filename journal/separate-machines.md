@@ -182,8 +182,8 @@ In the last run the roots counted 99.87% of their responses as having every part
 delay was between them and the drivers. Its cause was not found.
 
 The driver issues the 14 rollbacks one after another, which took 2.9 s in all. In the last run they began while the registry
-was down, and the first ended 2.7 s after the quorum formed. Clients did not notice either outage: 0.9% of the requests were
-incomplete during the first, and 1.0% during the second, against 0.8% over each whole run.
+was down, and the first ended 2.7 s after the quorum formed. Clients did not notice either outage: 0.8% of the requests were
+incomplete during the first, and 0.9% during the second, against 0.8% over each whole run.
 
-Of the expected problems, none appeared: replica subsets keep a lane at 120 connections, and no leaf failed to fetch its
-artifact. docs/capacity.md has the control plane's cost.
+Of the expected problems, none appeared: replica subsets keep a lane at 120 connections, and all 796 leaves were ready
+a minute after a cold start. docs/capacity.md has the control plane's cost.
