@@ -24,7 +24,7 @@ public final class DriverProcess implements AutoCloseable {
     private record Job(DrivePlan plan, ClusterFile cluster, String logFile) {}
 
     private final ChildProcess process = new ChildProcess(
-            DriverProcess.class, "-Xms256m", "-Xmn128m", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages");
+            DriverProcess.class, "-Xms768m", "-Xmn256m", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages");
 
     /** Starts the process, and returns once it has warmed up. */
     public DriverProcess(Workload workload) {

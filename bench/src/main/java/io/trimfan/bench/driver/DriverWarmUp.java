@@ -2,6 +2,7 @@ package io.trimfan.bench.driver;
 
 import com.google.common.net.HostAndPort;
 import io.grpc.Server;
+import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoopGroup;
@@ -19,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Compiles the driver's code against a loopback server of its own, so that its start-up is not the roots' latency. */
 final class DriverWarmUp {
@@ -40,6 +42,13 @@ final class DriverWarmUp {
                 .addService(new ScoringGrpc.ScoringImplBase() {
                     @Override
                     public void score(ScoreRequest request, StreamObserver<ScoreResponse> observer) {
+                        // An overload phase is mostly refusals.
+                        if (ThreadLocalRandom.current().nextBoolean()) {
+                            observer.onError(Status.RESOURCE_EXHAUSTED
+                                    .withDescription("warm-up")
+                                    .asException());
+                            return;
+                        }
                         observer.onNext(response);
                         observer.onCompleted();
                     }
