@@ -27,8 +27,8 @@ public final class LeafServer implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(LeafServer.class);
 
     /**
-     * Twice a root's longest reconnect delay. A rolling restart stops the next replica as soon as this one is ready, so
-     * every root must have connected by then.
+     * The health endpoint reports readiness this much later, once the roots have reconnected and read the announcement.
+     * Otherwise a rolling restart could withdraw the other replica first.
      */
     private static final Duration RECONNECT_GRACE_PERIOD = Duration.ofSeconds(1);
 
@@ -45,7 +45,7 @@ public final class LeafServer implements AutoCloseable {
     private final RegistryClient registry;
     private volatile @Nullable ModelManager models;
     private volatile @Nullable LeafRecord publishedRecord;
-    private volatile long listenStartNanos;
+    private volatile long readySinceNanos;
 
     /** Starts the health endpoints, which report the leaf as not ready. */
     public LeafServer(LeafOptions options) {
@@ -82,7 +82,7 @@ public final class LeafServer implements AutoCloseable {
                 node.bindAddress(),
                 node.credentials().getTls(),
                 () -> new LeafSession(manager, rows, node.credentials(), metrics));
-        listenStartNanos = System.nanoTime();
+
         Runnable publisher = () -> publishRecord(manager.getState(), node.resolveAdvertisedAddress(port));
         manager.addListener(publisher);
         eventLoops.getSchedulers().getFirst().execute(publisher);
@@ -107,7 +107,7 @@ public final class LeafServer implements AutoCloseable {
         LeafRecord current = publishedRecord;
         return current != null
                 && current.ready()
-                && System.nanoTime() - listenStartNanos > RECONNECT_GRACE_PERIOD.toNanos();
+                && System.nanoTime() - readySinceNanos > RECONNECT_GRACE_PERIOD.toNanos();
     }
 
     private CompletableFuture<LoadedModel> loadModel(ModelVersion name) {
@@ -152,6 +152,10 @@ public final class LeafServer implements AutoCloseable {
                 state.loadedVersions(),
                 error);
         if (!current.equals(publishedRecord)) {
+            LeafRecord previous = publishedRecord;
+            if (previous == null || !previous.ready()) {
+                readySinceNanos = System.nanoTime();
+            }
             logger.info("{}", current);
             registry.registerLeaf(current);
             publishedRecord = current;
