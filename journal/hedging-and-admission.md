@@ -47,3 +47,17 @@ should answer with a list of missing partitions.
 The signal is therefore the time until the median partition has answered, less the wait for a failed fetch. The limit stays
 lifted until two consecutive 100 ms windows have a quarter of their requests late. Then it is the rate of timely completions
 times 40% of the timeout.
+
+## The start of an overload
+
+`overload.json`, complete responses in the first three seconds at 10,000 offered per second. One run each, on a busy machine.
+
+| change | cores | seconds 1, 2, 3 | later |
+| --- | ---: | --- | --- |
+| Lifted limit of 1,024 | 18 | 53, 552, 498 | 660 to 830 |
+| Limit 256, shedding after half the timeout in the queue, target 30% | 24 | 21, 31, 864 | 690 to 930, with 14 cores busy |
+| Target back at 40%, and the root warms up its refusals | 30 | 31, 106, 1,235 | 1,300 to 1,625 |
+| The driver warms up with refusals too, and has a larger heap | 30 | 265, 1,271, 1,395 | 1,350 to 1,460 |
+
+The lost seconds were blamed on the root twice. Its own p99 was 140 ms while the driver saw 1,180: the backlog was outside the
+engine, and went away when the driver's error path was compiled in advance.

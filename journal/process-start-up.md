@@ -71,5 +71,6 @@ starts them all. A PID file holds the boot ID and the process's start tick, so a
 ## Rolling restarts
 
 The first rolling restart under load lost 73 requests. A restarted leaf reported ready while roots were still in a
-reconnect backoff of up to 500 ms, and its peer then withdrew. A leaf now reports ready no earlier than 1 s after it
-starts listening, and the test loses none.
+reconnect backoff of up to 500 ms, and its peer then withdrew. A leaf then reported ready no earlier than 1 s after it
+started listening. Once the warm-up took longer than that, the test lost 10 requests on two cores, probably because the peer's
+withdrawal overtook the announcement. The second now runs from the announcement, and three runs on two cores lost none.
