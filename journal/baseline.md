@@ -23,3 +23,19 @@ deadline.
 Earlier attempts on a machine that was also running builds failed the completeness floor: 71% at a load average of 105, and
 0.08% at 198, still with no wrong score. The second showed a fault: a frame that expired in a leaf's queue was failed over
 to the other replica, although its time was gone, and one leaf received 2.5 times its required bytes.
+
+## Commit `45788b4455f7` against the baseline
+
+The slab cache with G1, one write per frame, and longer warm-ups. Alternating runs with `--time-scale 0.4`, on the same kind of
+machine, with some contention on its host.
+
+| | baseline | `45788b4455f7` |
+| --- | --- | --- |
+| Complete, of 9,725 | 100%, 99.979%, 99.969% | 100%, 100%, 100% |
+| p50, ms | 16.1, 14.1, 16.3 | 11.7, 12.3, 12.2 |
+| p99, ms | 33.0, 26.4, 31.5 | 23.6, 24.9, 24.0 |
+| p99.9, ms | 41.7, 37.1, 78.6 | 32.5, 40.5, 42.7 |
+| Root CPU per request, ms | 13.3, 11.5, 13.1 | 8.8, 9.3, 9.3 |
+| Leaves' CPU per request, ms | 17.2, 14.6, 16.3 | 14.5, 15.4, 15.0 |
+
+The leaves' CPU and p99.9 are within the baseline's range.
