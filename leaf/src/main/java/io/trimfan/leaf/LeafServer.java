@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,13 +38,14 @@ public final class LeafServer implements AutoCloseable {
     private final ExecutorService loaderThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("model-loader").daemon().factory());
     private final RowAssembler rows;
-    private final AtomicBoolean requestPathWarm = new AtomicBoolean();
     private final AdminServer adminServer;
     private final EventLoops eventLoops;
     private final RegistryClient registry;
     private volatile @Nullable ModelManager models;
     private volatile @Nullable LeafRecord publishedRecord;
     private volatile long readySinceNanos;
+    /** Only {@code loaderThread} accesses it. */
+    private boolean requestPathWarm;
 
     /** Starts the health endpoints, which report the leaf as not ready. */
     public LeafServer(LeafOptions options) {
@@ -118,9 +118,6 @@ public final class LeafServer implements AutoCloseable {
                     if (node.warmUp()) {
                         warmUpModel(model);
                     }
-                    if (node.warmUp() && !requestPathWarm.getAndSet(true)) {
-                        LeafWarmUp.warmUpScoring(model);
-                    }
                     return model;
                 },
                 loaderThread);
@@ -129,6 +126,10 @@ public final class LeafServer implements AutoCloseable {
     private void warmUpModel(LoadedModel model) {
         if (!model.warmUp()) {
             logger.warn("The warm-up of {} timed out, so its first requests may be slow", model.getName());
+        }
+        if (!requestPathWarm) {
+            requestPathWarm = true;
+            LeafWarmUp.warmUpScoring(model);
         }
     }
 
