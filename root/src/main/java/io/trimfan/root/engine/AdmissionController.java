@@ -1,142 +1,160 @@
 package io.trimfan.root.engine;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.trimfan.root.replica.FrameCounters;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the number of requests in progress, so that under overload some are refused at once and the rest finish in
- * time. Thread-safe.
+ * Limits the requests in progress, so that under overload some are refused at once and the rest finish in time.
+ * Thread-safe.
  *
- * <p>The limit is lifted until requests become late. From then on it follows Little's law: the rate of timely
- * completions times the target latency. A sample is a request's latency as a fraction of its timeout, up to the answer
- * of its median partition and without the wait for a failed fetch, so that a failed partition or store is not mistaken for
- * overload.
+ * <p>A request counts towards {@link #MAX_LIMIT} until its median partition has answered, so a failed partition causes
+ * no refusals. While the {@link OverloadDetector} reports overload, the {@link CostLimit} applies too. A request counts
+ * towards that until its response, because on a saturated link the largest frames are still queued when the median
+ * partition answers. See journal/hedging-and-admission.md.
  */
 final class AdmissionController {
     static final int MAX_LIMIT = 256;
 
-    private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
-    private static final int MIN_WINDOW_SAMPLE_COUNT = 16;
-    private static final double TARGET_FRACTION = 0.4;
-    private static final double LATE_FRACTION = 0.75;
-    /** One late window is usually a garbage collection or a scheduling stall, which refusals would only make worse. */
-    private static final int OVERLOAD_WINDOW_COUNT = 2;
+    /** A frame's user features and fixed work cost about as much as this many candidates. */
+    private static final int FRAME_COST = 64;
 
-    /** Lateness that outlasts the first reductions of the limit means that the minimum is too high. */
-    private static final int PERSISTENT_OVERLOAD_WINDOW_COUNT = 4;
+    private static final double MEAN_COST_GAIN = 1.0 / 32;
+
+    /** Otherwise one stalled upload could fill a low cost limit, which only new responses can raise. */
+    private static final long MAX_ADMISSION_GAP_NANOS = SECONDS.toNanos(1);
 
     private final LongSupplier clock;
-    private final int initialMinLimit;
-    private final AtomicInteger activeCount = new AtomicInteger();
-    private volatile int limit = MAX_LIMIT;
 
     @GuardedBy("this")
-    private Window window;
+    private final OverloadDetector detector;
 
     @GuardedBy("this")
-    private int lateWindowCount;
+    private final CostLimit costLimit;
 
     @GuardedBy("this")
-    private int minLimit;
+    private int activeCount;
 
-    private static final class Window {
-        final long startNanos;
-        int sampleCount;
-        int lateCount;
-        double fractionSum;
-        double timelyTargetNanos;
+    @GuardedBy("this")
+    private long activeCost;
 
-        Window(long startNanos) {
-            this.startNanos = startNanos;
-        }
-    }
+    @GuardedBy("this")
+    private long lastAdmissionNanos;
 
-    AdmissionController(LongSupplier clock, int laneCount) {
+    /** The presumed cost of a request whose body has not been read. */
+    @GuardedBy("this")
+    private double meanCost = FRAME_COST;
+
+    AdmissionController(LongSupplier clock, Supplier<FrameCounters.Totals> frameTotals) {
         this.clock = clock;
-        initialMinLimit = Math.max(4, laneCount);
-        minLimit = initialMinLimit;
-        window = new Window(clock.getAsLong());
+        detector = new OverloadDetector(frameTotals, clock.getAsLong());
+        costLimit = new CostLimit(frameTotals);
     }
 
-    @Nullable
-    Permit tryAdmit() {
-        if (activeCount.incrementAndGet() > limit) {
-            activeCount.decrementAndGet();
+    synchronized @Nullable RequestPermit tryAdmit() {
+        long nowNanos = clock.getAsLong();
+        boolean costLimited = detector.isOverloaded() && nowNanos - lastAdmissionNanos < MAX_ADMISSION_GAP_NANOS;
+        if (activeCount == MAX_LIMIT || (costLimited && activeCost >= costLimit.getLimit())) {
+            detector.recordRefusal();
             return null;
         }
-        long admissionNanos = clock.getAsLong();
-        AtomicBoolean released = new AtomicBoolean();
-        return new Permit() {
-            @Override
-            public long getAdmissionNanos() {
-                return admissionNanos;
-            }
-
-            @Override
-            public void release() {
-                if (released.compareAndSet(false, true)) {
-                    activeCount.decrementAndGet();
-                }
-            }
-        };
+        detector.recordAdmission(activeCost / costLimit.getLimit());
+        RequestPermit permit = new RequestPermit(nowNanos, activeCost, Math.round(meanCost));
+        lastAdmissionNanos = nowNanos;
+        activeCount++;
+        activeCost += permit.cost;
+        return permit;
     }
 
     /** Whether, under overload, a request has queued for so long that its time is better spent on a newer one. */
-    boolean shouldShed(long queueNanos, long timeoutNanos) {
-        return limit < MAX_LIMIT && queueNanos > timeoutNanos / 2;
+    synchronized boolean shouldShed(long queueNanos, long timeoutNanos) {
+        return detector.isOverloaded() && queueNanos > timeoutNanos / 2;
     }
 
-    int getLimit() {
-        return limit;
+    synchronized boolean isOverloaded() {
+        return detector.isOverloaded();
     }
 
-    synchronized void recordLatency(long latencyNanos, long timeoutNanos) {
+    /** Returns the limit in requests of the mean cost. */
+    synchronized int getLimit() {
+        return detector.isOverloaded()
+                ? (int) Math.min(MAX_LIMIT, Math.ceil(costLimit.getLimit() / meanCost))
+                : MAX_LIMIT;
+    }
+
+    /** One request's share of both limits. The controller's lock guards its mutable fields. */
+    final class RequestPermit implements Permit {
+        private final long admissionNanos;
+        private final long precedingCost;
+        private long cost;
+        private boolean counted = true;
+        private double medianFraction;
+
+        private RequestPermit(long admissionNanos, long precedingCost, long cost) {
+            this.admissionNanos = admissionNanos;
+            this.precedingCost = precedingCost;
+            this.cost = cost;
+        }
+
+        @Override
+        public long getAdmissionNanos() {
+            return admissionNanos;
+        }
+
+        /** Replaces the presumed cost. Both bytes and CPU time are about proportional to the number of scores. */
+        void recordSize(int candidateCount, int partitionCount) {
+            synchronized (AdmissionController.this) {
+                long actualCost = (long) (candidateCount + FRAME_COST) * Math.max(1, partitionCount);
+                activeCost += actualCost - cost;
+                cost = actualCost;
+                meanCost += MEAN_COST_GAIN * (cost - meanCost);
+            }
+        }
+
+        /** Records the latency of the median partition. Only the first call has an effect. */
+        void recordMedianLatency(long latencyNanos, long timeoutNanos) {
+            synchronized (AdmissionController.this) {
+                if (counted) {
+                    counted = false;
+                    activeCount--;
+                    medianFraction = toFraction(latencyNanos, timeoutNanos);
+                }
+            }
+        }
+
+        /** Records the latency of the response, and releases this permit. */
+        void recordResponseLatency(long latencyNanos, long timeoutNanos) {
+            synchronized (AdmissionController.this) {
+                recordMedianLatency(latencyNanos, timeoutNanos);
+                double responseFraction = toFraction(latencyNanos, timeoutNanos);
+                long nowNanos = clock.getAsLong();
+                boolean alone = precedingCost == 0 && admissionNanos == lastAdmissionNanos;
+                detector.recordLatencies(medianFraction, responseFraction, nowNanos);
+                costLimit.recordSample(
+                        new CostLimit.Sample(precedingCost, cost, alone, medianFraction, responseFraction), nowNanos);
+                release();
+            }
+        }
+
+        @Override
+        public void release() {
+            synchronized (AdmissionController.this) {
+                activeCount -= counted ? 1 : 0;
+                activeCost -= cost;
+                counted = false;
+                cost = 0;
+            }
+        }
+    }
+
+    private static double toFraction(long latencyNanos, long timeoutNanos) {
         // A caller with an unattainable deadline must not lower the limit for everyone else.
-        long budgetNanos = Math.max(timeoutNanos, ScoreQuery.DEFAULT_TIMEOUT.toNanos());
-        double fraction = (double) latencyNanos / budgetNanos;
-        window.sampleCount++;
-        window.fractionSum += fraction;
-        if (fraction > LATE_FRACTION) {
-            window.lateCount++;
-        } else {
-            window.timelyTargetNanos += TARGET_FRACTION * budgetNanos;
-        }
-        long nowNanos = clock.getAsLong();
-        if (nowNanos - window.startNanos >= WINDOW_NANOS && window.sampleCount >= MIN_WINDOW_SAMPLE_COUNT) {
-            lateWindowCount = 4 * window.lateCount > window.sampleCount ? lateWindowCount + 1 : 0;
-            adjustMinLimit();
-            limit = Math.clamp(Math.round(computeLimit(nowNanos)), minLimit, MAX_LIMIT);
-            window = new Window(nowNanos);
-        }
-    }
-
-    // One request per lane keeps the CPUs busy, but a slow link cannot carry that many within the timeout.
-    @GuardedBy("this")
-    private void adjustMinLimit() {
-        if (lateWindowCount >= (minLimit < initialMinLimit ? 1 : PERSISTENT_OVERLOAD_WINDOW_COUNT)) {
-            minLimit = Math.max(2, minLimit / 2);
-        } else if (window.fractionSum <= TARGET_FRACTION * window.sampleCount) {
-            minLimit = Math.min(initialMinLimit, minLimit + 1);
-        }
-    }
-
-    @GuardedBy("this")
-    private double computeLimit(long nowNanos) {
-        double meanFraction = window.fractionSum / window.sampleCount;
-        if (meanFraction <= TARGET_FRACTION) {
-            // Towards the target, but at most doubling, because latency rises steeply near saturation.
-            return 1 + limit * Math.min(2, Math.sqrt(TARGET_FRACTION / meanFraction));
-        }
-        if (limit == MAX_LIMIT && lateWindowCount < OVERLOAD_WINDOW_COUNT) {
-            return MAX_LIMIT;
-        }
-        return window.timelyTargetNanos / (nowNanos - window.startNanos);
+        return (double) latencyNanos / Math.max(timeoutNanos, ScoreQuery.DEFAULT_TIMEOUT.toNanos());
     }
 }

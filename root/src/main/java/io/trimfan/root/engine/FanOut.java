@@ -199,7 +199,7 @@ final class FanOut {
             return;
         }
         scheduleCheck(Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
-        if (!isDelayShared(checkNanos)) {
+        if (!isDelayShared(checkNanos) && !context.admission().isOverloaded()) {
             calls.forEach(call -> call.hedgeIfLate(checkNanos));
         }
     }

@@ -13,6 +13,7 @@ import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.metrics.RootMetrics;
 import io.trimfan.root.replica.ClusterView;
 import io.trimfan.root.replica.ConnectionPool;
+import io.trimfan.root.replica.FrameCounters;
 import io.trimfan.root.replica.LaneContext;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.RootStatus;
@@ -50,11 +51,12 @@ public final class ScoringEngine implements ScoringService {
             MeterRegistry meterRegistry) {
         this.registryConnected = registryConnected;
         LongSupplier clock = runtimes.getFirst().scheduler()::getNanoTime;
+        FrameCounters frameCounters = new FrameCounters();
         context = new EngineContext(
                 settings,
                 new ClusterView(clock),
                 new RowCache(store, settings.cacheBytes(), meterRegistry),
-                new AdmissionController(clock, runtimes.size()),
+                new AdmissionController(clock, frameCounters::getTotals),
                 new RootMetrics(meterRegistry));
         meterRegistry.gauge("trimfan.root.concurrency.limit", context.admission(), AdmissionController::getLimit);
         SplittableRandom seeds = new SplittableRandom(settings.seed());
@@ -66,6 +68,7 @@ public final class ScoringEngine implements ScoringService {
                     random,
                     context.view(),
                     context.metrics(),
+                    frameCounters,
                     settings.credentials(),
                     runtimes.size());
             ConnectionPool connections = new ConnectionPool(laneContext, settings.getRootOrdinal(), lanes.size());
@@ -97,7 +100,7 @@ public final class ScoringEngine implements ScoringService {
     public CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit) {
         Lane lane = selectLane();
         lane.requestCount().incrementAndGet();
-        ScoringRequest request = new ScoringRequest(context, lane, query, permit);
+        ScoringRequest request = new ScoringRequest(context, lane, query, (AdmissionController.RequestPermit) permit);
         lane.scheduler().execute(request::start);
         return request.getResult().whenComplete((_, _) -> {
             permit.release();

@@ -8,10 +8,10 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.engine.AdmissionController.RequestPermit;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.root.metrics.Stage;
-import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.transport.Scheduler;
@@ -30,7 +30,7 @@ final class ScoringRequest implements FanOut.Listener {
     private final EngineContext context;
     private final Lane lane;
     private final ScoreQuery query;
-    private final Permit permit;
+    private final RequestPermit permit;
     private final long timeoutNanos;
     private final long responseDueNanos;
     private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
@@ -38,9 +38,9 @@ final class ScoringRequest implements FanOut.Listener {
     private long requestId;
     private long failedFetchNanos;
     private int restartCount;
-    private boolean permitReleased;
+    private boolean majorityAnswered;
 
-    ScoringRequest(EngineContext context, Lane lane, ScoreQuery query, Permit permit) {
+    ScoringRequest(EngineContext context, Lane lane, ScoreQuery query, RequestPermit permit) {
         this.context = context;
         this.lane = lane;
         this.query = query;
@@ -59,7 +59,7 @@ final class ScoringRequest implements FanOut.Listener {
             long queueNanos = getNanoTime() - permit.getAdmissionNanos();
             context.metrics().recordStage(Stage.QUEUE, queueNanos);
             if (context.admission().shouldShed(queueNanos, timeoutNanos)) {
-                onMajorityAnswered();
+                permit.recordResponseLatency(queueNanos, timeoutNanos);
                 context.metrics().recordRefusal();
                 throw new TrimfanException(
                         Code.RESOURCE_EXHAUSTED,
@@ -68,6 +68,7 @@ final class ScoringRequest implements FanOut.Listener {
             }
             requestId = lane.random().nextLong();
             targets = PartitionTarget.resolveTargets(query, context.view().getTopology());
+            permit.recordSize(query.candidateIds().length, targets.size());
             fetchSnapshot();
         });
     }
@@ -117,18 +118,16 @@ final class ScoringRequest implements FanOut.Listener {
 
     @Override
     public void onMajorityAnswered() {
-        if (!permitReleased) {
-            permitReleased = true;
-            permit.release();
-            context.admission()
-                    .recordLatency(getNanoTime() - permit.getAdmissionNanos() - failedFetchNanos, timeoutNanos);
+        if (!majorityAnswered) {
+            majorityAnswered = true;
+            permit.recordMedianLatency(getNanoTime() - permit.getAdmissionNanos() - failedFetchNanos, timeoutNanos);
         }
     }
 
     @Override
     public void onResult(ScoreResult scoreResult) {
-        onMajorityAnswered();
         long latencyNanos = getNanoTime() - permit.getAdmissionNanos();
+        permit.recordResponseLatency(latencyNanos - failedFetchNanos, timeoutNanos);
         context.metrics().recordResponse(scoreResult, latencyNanos, latencyNanos > timeoutNanos);
         result.complete(scoreResult);
     }

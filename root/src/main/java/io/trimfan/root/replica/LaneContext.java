@@ -17,5 +17,6 @@ public record LaneContext(
         RandomGenerator random,
         ClusterView view,
         RootMetrics metrics,
+        FrameCounters frameCounters,
         Credentials credentials,
         int laneCount) {}

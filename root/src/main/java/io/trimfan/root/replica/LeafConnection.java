@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.node.Role;
 import io.trimfan.root.scoring.MissingPartition.Reason;
@@ -49,10 +50,20 @@ public final class LeafConnection implements LinkListener {
     private static final int NO_SCORES = -1;
 
     private record PendingRequest(
-            long requestId, Signature signature, int rowCount, long expiryNanos, AttemptListener listener) {
+            long requestId,
+            Signature signature,
+            int rowCount,
+            int frameLength,
+            long expiryNanos,
+            AttemptListener listener) {
         PendingRequest toAbandoned() {
             return new PendingRequest(
-                    requestId, signature, rowCount, expiryNanos, new AbandonedAttempt(listener.getStartNanos()));
+                    requestId,
+                    signature,
+                    rowCount,
+                    frameLength,
+                    expiryNanos,
+                    new AbandonedAttempt(listener.getStartNanos()));
         }
     }
 
@@ -105,14 +116,15 @@ public final class LeafConnection implements LinkListener {
     public int sendRequest(ScoreRequest request, Signature payloadSignature, AttemptListener listener) {
         hedgeBudget.recordFirstAttempt(request.requiredBytes());
         long expiryNanos = request.sentNanos() + MICROSECONDS.toNanos(request.timeoutMicros());
-        return sendAndWait(
-                request,
-                new PendingRequest(request.requestId(), payloadSignature, request.rowCount(), expiryNanos, listener));
+        int frameLength = requireNonNull(link).send(request);
+        return awaitAnswer(new PendingRequest(
+                request.requestId(), payloadSignature, request.rowCount(), frameLength, expiryNanos, listener));
     }
 
     /** Returns the number of bytes sent. */
     public int sendQuery(CacheQuery query, Signature signature, AttemptListener listener) {
-        return sendAndWait(query, new PendingRequest(query.requestId(), signature, NO_SCORES, 0, listener));
+        int frameLength = requireNonNull(link).send(query);
+        return awaitAnswer(new PendingRequest(query.requestId(), signature, NO_SCORES, frameLength, 0, listener));
     }
 
     /** Drops the reference to {@code listener}, so that a silent leaf does not keep answered requests in memory. */
@@ -276,10 +288,11 @@ public final class LeafConnection implements LinkListener {
         }
     }
 
-    private int sendAndWait(Message message, PendingRequest request) {
+    private int awaitAnswer(PendingRequest request) {
         startWaiting(context.scheduler().getNanoTime());
         pendingRequests.addLast(request);
-        return requireNonNull(link).send(message);
+        context.frameCounters().recordSend(request.frameLength);
+        return request.frameLength;
     }
 
     private void replaceAnnouncement(@Nullable Announcement replacement) {
@@ -316,7 +329,7 @@ public final class LeafConnection implements LinkListener {
                     "the reply has %d scores for signature %s, expected %d for %s",
                     reply.scores().length, reply.signatureId(), request.rowCount, expected);
         }
-        pendingRequests.removeFirst();
+        removeRequest(reply.requestId());
         health.recordReply(lastActivityNanos - request.listener.getStartNanos());
         request.listener.onReply(reply, expected);
     }
@@ -335,9 +348,11 @@ public final class LeafConnection implements LinkListener {
         }
     }
 
+    @CanIgnoreReturnValue
     private PendingRequest removeRequest(long requestId) {
         PendingRequest request = getOldestRequest(requestId);
         pendingRequests.removeFirst();
+        context.frameCounters().recordAnswer(request.frameLength, request.listener instanceof AbandonedAttempt);
         return request;
     }
 

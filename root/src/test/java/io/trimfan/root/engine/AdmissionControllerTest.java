@@ -1,9 +1,11 @@
 package io.trimfan.root.engine;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.engine.AdmissionController.RequestPermit;
+import io.trimfan.root.replica.FrameCounters;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -16,8 +18,9 @@ class AdmissionControllerTest {
     private static final int CAPACITY_PER_SECOND = 1000;
 
     private long nowNanos;
-    private final AdmissionController controller = new AdmissionController(() -> nowNanos, 8);
-    private final Queue<Permit> queue = new ArrayDeque<>();
+    private final AdmissionController controller =
+            new AdmissionController(() -> nowNanos, () -> FrameCounters.Totals.ZERO);
+    private final Queue<RequestPermit> queue = new ArrayDeque<>();
 
     private record Outcome(int timelyCount, int refusedCount) {}
 
@@ -35,12 +38,22 @@ class AdmissionControllerTest {
     }
 
     @Test
-    void limitFallsBelowLaneCountOnSlowLinkAndRecovers() {
+    void limitFallsToOneRequestOnSlowLinkAndRecovers() {
         recordLatencies(100, TIMEOUT_NANOS);
-        assertThat(controller.getLimit()).isEqualTo(2);
+        assertThat(controller.getLimit()).isEqualTo(1);
 
         recordLatencies(200, TIMEOUT_NANOS / 20);
         assertThat(controller.getLimit()).isEqualTo(AdmissionController.MAX_LIMIT);
+    }
+
+    @Test
+    void stalledUploadDoesNotBlockOtherRequests() {
+        recordLatencies(100, TIMEOUT_NANOS);
+        assertThat(controller.tryAdmit()).isNotNull();
+        assertThat(controller.tryAdmit()).isNull();
+
+        offerLoad(500, 1500);
+        assertThat(offerLoad(500, 1000)).isEqualTo(new Outcome(500, 0));
     }
 
     @Test
@@ -51,7 +64,7 @@ class AdmissionControllerTest {
 
     @Test
     void repeatedReleaseReturnsOneShare() {
-        List<Permit> permits = Stream.generate(controller::tryAdmit)
+        List<RequestPermit> permits = Stream.generate(controller::tryAdmit)
                 .limit(AdmissionController.MAX_LIMIT)
                 .toList();
         permits.getFirst().release();
@@ -63,7 +76,9 @@ class AdmissionControllerTest {
     private void recordLatencies(int sampleCount, long latencyNanos) {
         for (int index = 0; index < sampleCount; index++) {
             nowNanos += SECONDS.toNanos(1) / 50;
-            controller.recordLatency(latencyNanos, TIMEOUT_NANOS);
+            RequestPermit permit = requireNonNull(controller.tryAdmit());
+            permit.recordSize(900, 40);
+            permit.recordResponseLatency(latencyNanos, TIMEOUT_NANOS);
         }
     }
 
@@ -74,19 +89,19 @@ class AdmissionControllerTest {
         int refusedCount = 0;
         for (long millis = 1; millis <= durationMillis; millis++) {
             for (; offeredCount < millis * requestsPerSecond / 1000; offeredCount++) {
-                Permit permit = controller.tryAdmit();
+                RequestPermit permit = controller.tryAdmit();
                 if (permit == null) {
                     refusedCount++;
                 } else {
+                    permit.recordSize(900, 40);
                     queue.add(permit);
                 }
             }
             nowNanos += SECONDS.toNanos(1) / CAPACITY_PER_SECOND;
             while (!queue.isEmpty()) {
-                Permit permit = queue.remove();
+                RequestPermit permit = queue.remove();
                 long latencyNanos = nowNanos - permit.getAdmissionNanos();
-                permit.release();
-                controller.recordLatency(latencyNanos, TIMEOUT_NANOS);
+                permit.recordResponseLatency(latencyNanos, TIMEOUT_NANOS);
                 if (latencyNanos < TIMEOUT_NANOS) {
                     // The last quarter of the timeout is needed for the slower partitions.
                     timelyCount += latencyNanos < TIMEOUT_NANOS * 3 / 4 ? 1 : 0;

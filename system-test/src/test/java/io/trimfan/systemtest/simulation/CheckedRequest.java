@@ -35,17 +35,21 @@ final class CheckedRequest {
     private final Map<Feature, List<FeatureValue>> inlineValues = new LinkedHashMap<>();
 
     CheckedRequest(SimulatedCluster cluster, Duration timeout) {
+        this(
+                cluster,
+                timeout,
+                cluster.hasLargeRequests && cluster.random.nextInt(3) == 0 ? 32 : cluster.random.nextInt(1, 12));
+    }
+
+    CheckedRequest(SimulatedCluster cluster, Duration timeout, int candidateCount) {
         this.cluster = cluster;
         RandomGenerator random = cluster.random;
         ClusterState state = cluster.registry.getState();
         expectedPartitions = state.topology().partitions();
 
         // The highest ID is not in the store.
-        long[] candidateIds = random.longs(
-                        cluster.hasLargeRequests && random.nextInt(3) == 0 ? 32 : random.nextInt(1, 12),
-                        0,
-                        SimulatedStore.ENTITY_COUNT + 1)
-                .toArray();
+        long[] candidateIds =
+                random.longs(candidateCount, 0, SimulatedStore.ENTITY_COUNT + 1).toArray();
         RandomValues values = new RandomValues(random.nextLong(), 0);
         InlineFeatures.Builder inline = new InlineFeatures.Builder(candidateIds.length);
         for (Feature feature : state.catalog().getFeatures()) {

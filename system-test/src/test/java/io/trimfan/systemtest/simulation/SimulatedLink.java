@@ -58,7 +58,12 @@ final class SimulatedLink implements Link {
             bytes.setByte(index, bytes.getByte(index) ^ (1 << random.nextInt(Byte.SIZE)));
         }
         if (!closed) {
-            deliver(() -> peer.receiveFrame(bytes, corrupt));
+            Runnable delivery = () -> deliver(() -> peer.receiveFrame(bytes, corrupt));
+            if (process.uplink == null) {
+                delivery.run();
+            } else {
+                process.uplink.sendBytes(this, bytes.readableBytes(), delivery);
+            }
         }
         return bytes.readableBytes();
     }

@@ -15,6 +15,9 @@ final class SimulatedProcess implements Scheduler {
     final String name;
     final List<SimulatedLink> links = new ArrayList<>();
     long sendDelayMillis;
+    /** Limits the bandwidth of all that the process sends, unless it is null. */
+    SimulatedUplink uplink;
+
     boolean registryReachable = true;
     boolean crashed;
     /** Whether an occasional frame is delayed past the hedge delay. */
