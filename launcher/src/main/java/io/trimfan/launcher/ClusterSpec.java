@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
  * What a local cluster consists of.
  *
  * @param arguments further command-line arguments by role, which override the launcher's
- * @param javaOptions further JVM options by role, which override the launcher's
  * @param detached whether the nodes may outlive this JVM; if not, the kernel kills them when it dies
  */
 public record ClusterSpec(
@@ -25,7 +24,6 @@ public record ClusterSpec(
         int cacheMegabytes,
         Security security,
         Map<NodeRole, List<String>> arguments,
-        Map<NodeRole, List<String>> javaOptions,
         boolean detached) {
     private static final int REGISTRY_MEMBER_COUNT = 3;
     private static final int MAX_NODE_COUNT = 2000;
@@ -48,7 +46,6 @@ public record ClusterSpec(
             throw TrimfanException.invalidArgument("the cache size is %d MB, expected at least 0", cacheMegabytes);
         }
         arguments = Map.copyOf(arguments);
-        javaOptions = Map.copyOf(javaOptions);
     }
 
     public static Builder builder(Path directory, int partitionCount) {
@@ -87,7 +84,6 @@ public record ClusterSpec(
                 cacheMegabytes,
                 security,
                 arguments,
-                javaOptions,
                 true);
     }
 
@@ -108,7 +104,6 @@ public record ClusterSpec(
         private final Path directory;
         private final int partitionCount;
         private final Map<NodeRole, List<String>> arguments = new EnumMap<>(NodeRole.class);
-        private final Map<NodeRole, List<String>> javaOptions = new EnumMap<>(NodeRole.class);
         private int replicaCount = 2;
         private int rootCount = 1;
         private StoreSpec featureStore = new StoreSpec.Sqlite();
@@ -163,12 +158,6 @@ public record ClusterSpec(
             return this;
         }
 
-        @CanIgnoreReturnValue
-        public Builder addJavaOptions(NodeRole role, String... values) {
-            javaOptions.computeIfAbsent(role, _ -> new ArrayList<>()).addAll(List.of(values));
-            return this;
-        }
-
         public ClusterSpec build() {
             return new ClusterSpec(
                     directory,
@@ -179,7 +168,6 @@ public record ClusterSpec(
                     cacheMegabytes,
                     security,
                     arguments,
-                    javaOptions,
                     detached);
         }
     }

@@ -125,13 +125,11 @@ final class NodeCommands {
     }
 
     private List<String> createJavaCommand(Node node, List<String> sizingOptions, Arguments arguments) {
-        List<String> options = new ArrayList<>(sizingOptions);
-        options.addAll(spec.javaOptions().getOrDefault(node.role(), List.of()));
         arguments
                 .add("--host", Node.HOST)
                 .add("--port", node.address().getPort())
                 .add("--credentials", layout.getSecrets().findCredentialsFile());
-        return JavaCommand.createNodeCommand(node.role(), options, arguments.toList());
+        return JavaCommand.createNodeCommand(node.role(), sizingOptions, arguments.toList());
     }
 
     private String createStoreUri(String clientId) {
