@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.node.VersionMeters;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Ping;

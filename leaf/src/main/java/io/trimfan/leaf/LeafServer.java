@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.node.AdminServer;
 import io.trimfan.node.Metrics;

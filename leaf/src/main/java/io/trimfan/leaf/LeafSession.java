@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.reuse.ReuseDecoder;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;

@@ -15,6 +15,7 @@ import io.trimfan.core.column.PayloadBuilder;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelArtifact;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.reuse.ReuseWarmUp;

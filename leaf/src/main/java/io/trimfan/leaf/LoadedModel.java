@@ -6,6 +6,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.deployment.ModelArtifact;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.model.Model;
 import io.trimfan.model.importer.ModelImporter;
 import io.trimfan.model.vector.BatchScorer;

@@ -1,5 +1,6 @@
 package io.trimfan.leaf;
 
+import io.trimfan.core.deployment.ModelVersion;
 import java.util.concurrent.CompletableFuture;
 
 /** Fetches, imports and warms up a model version, off the serving threads. */

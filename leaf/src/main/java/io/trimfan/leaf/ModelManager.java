@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.DesiredState;

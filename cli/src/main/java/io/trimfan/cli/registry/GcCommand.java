@@ -2,9 +2,9 @@ package io.trimfan.cli.registry;
 
 import io.trimfan.cli.ClusterOption;
 import io.trimfan.cli.OutputOption;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.GarbageCollector;
-import io.trimfan.registry.admin.ModelVersion;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;

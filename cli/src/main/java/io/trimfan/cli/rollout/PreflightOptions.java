@@ -2,11 +2,11 @@ package io.trimfan.cli.rollout;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;
 import io.trimfan.registry.admin.ModelAdmin;
-import io.trimfan.registry.admin.ModelVersion;
 import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.trimfan.cli.rollout;
 
 import io.trimfan.cli.ClusterOption;
 import io.trimfan.cli.OutputOption;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.registry.RegistryClient;
-import io.trimfan.registry.admin.ModelVersion;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

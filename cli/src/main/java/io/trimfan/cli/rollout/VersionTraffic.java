@@ -1,6 +1,6 @@
 package io.trimfan.cli.rollout;
 
-import io.trimfan.registry.admin.ModelVersion;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.root.scoring.RootStatus;
 import io.trimfan.root.scoring.RootStatus.Quantiles;
 import io.trimfan.root.scoring.RootStatus.VersionStatus;

@@ -6,6 +6,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.storage.BlobStore;
 import io.trimfan.registry.storage.CatalogRecord;

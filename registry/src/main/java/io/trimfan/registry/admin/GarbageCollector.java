@@ -2,6 +2,7 @@ package io.trimfan.registry.admin;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.storage.BlobStore;
 import io.trimfan.registry.storage.CatalogRecord;

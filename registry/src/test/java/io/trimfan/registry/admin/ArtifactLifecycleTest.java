@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.ModelArtifact;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.TestRegistry;
 import io.trimfan.registry.storage.BlobStore;

@@ -1,9 +1,9 @@
-package io.trimfan.leaf;
+package io.trimfan.core.deployment;
 
 /** The name of one immutable artifact. */
 public record ModelVersion(String model, String version) {
     @Override
     public String toString() {
-        return "model '%s' version '%s'".formatted(model, version);
+        return model + "@" + version;
     }
 }
