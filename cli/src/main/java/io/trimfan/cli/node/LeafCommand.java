@@ -2,6 +2,7 @@ package io.trimfan.cli.node;
 
 import io.trimfan.leaf.LeafOptions;
 import io.trimfan.leaf.LeafServer;
+import io.trimfan.node.OldGenerationCollector;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +38,7 @@ public final class LeafCommand implements Callable<Integer> {
         LeafServer server =
                 new LeafServer(new LeafOptions(nodeFlags.toOptions(), partition, adminPort, rowCacheMegabytes));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+        OldGenerationCollector.startThread();
         server.start();
         Thread.currentThread().join();
         return 0;

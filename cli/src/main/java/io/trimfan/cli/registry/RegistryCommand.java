@@ -1,6 +1,7 @@
 package io.trimfan.cli.registry;
 
 import io.trimfan.node.Credentials;
+import io.trimfan.node.OldGenerationCollector;
 import io.trimfan.registry.server.MemberAddress;
 import io.trimfan.registry.server.RegistryOptions;
 import io.trimfan.registry.server.RegistryServer;
@@ -57,6 +58,7 @@ public final class RegistryCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<MemberAddress> addresses =
                 members.stream().map(MemberAddress::parse).toList();
+        OldGenerationCollector.startThread();
         RegistryServer.start(new RegistryOptions(
                         id, dataDirectory, host, port, addresses, Credentials.load(credentialsFile)))
                 .awaitTermination();
