@@ -27,6 +27,30 @@
   <build>
     <plugins>
       <plugin>
+        <!-- The transposition kernels are tested at each vector width. -->
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>256-bit-vectors</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>--add-modules=jdk.incubator.vector -XX:MaxVectorSize=32</argLine>
+              <includes><include>**/GroupTransposerTest.java</include></includes>
+              <reportNameSuffix>256-bit-vectors</reportNameSuffix>
+            </configuration>
+          </execution>
+          <execution>
+            <id>128-bit-vectors</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>--add-modules=jdk.incubator.vector -XX:MaxVectorSize=16</argLine>
+              <includes><include>**/GroupTransposerTest.java</include></includes>
+              <reportNameSuffix>128-bit-vectors</reportNameSuffix>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>

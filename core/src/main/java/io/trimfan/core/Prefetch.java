@@ -18,6 +18,13 @@ public final class Prefetch {
         return sum;
     }
 
+    /** Loads a range into the CPU cache. */
+    public static void loadRange(byte[] bytes, int fromOffset, int toOffset) {
+        if (fromOffset < toOffset) {
+            consumeSum(touchLines(bytes, fromOffset, toOffset));
+        }
+    }
+
     /** Keeps the JIT compiler from removing the loads that {@code sum} depends on, without a shared write. */
     public static void consumeSum(long sum) {
         if (sum == Integer.MIN_VALUE) {

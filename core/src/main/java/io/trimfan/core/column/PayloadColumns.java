@@ -26,7 +26,7 @@ public final class PayloadColumns {
 
     /** Writes {@link #getSize} bytes at offset 0 of {@code target}, a native segment or one of a byte array. */
     public void writeTo(MemorySegment target) {
-        PayloadWriter writer = new PayloadWriter(target, presenceBitCount);
+        PayloadWriter writer = new PayloadWriter(target.asSlice(0, size), presenceBitCount);
         for (ColumnRun run : runs) {
             run.writeColumns(writer);
         }

@@ -14,7 +14,7 @@ public final class PayloadWriter {
     private long pendingBits;
     private int pendingBitCount;
 
-    /** Starts a payload at offset 0 of {@code target}, which is native or backed by a byte array. */
+    /** Starts a payload that fills {@code target}, which is native or backed by a byte array. */
     PayloadWriter(MemorySegment target, long presenceBitCount) {
         payload = target.asByteBuffer().order(LITTLE_ENDIAN);
         valueOffset = computeSize(presenceBitCount, 0);
@@ -26,7 +26,12 @@ public final class PayloadWriter {
     }
 
     public void appendValues(byte[] source, int offset, int size) {
-        payload.put(valueOffset, source, offset, size);
+        // Most columns of one row fit in a word. Later columns overwrite its surplus bytes.
+        if (size <= Long.BYTES && offset <= source.length - Long.BYTES && valueOffset <= payload.limit() - Long.BYTES) {
+            payload.putLong(valueOffset, Bytes.getLong(source, offset));
+        } else {
+            payload.put(valueOffset, source, offset, size);
+        }
         valueOffset += size;
     }
 

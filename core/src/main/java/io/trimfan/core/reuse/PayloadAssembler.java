@@ -48,7 +48,7 @@ final class PayloadAssembler {
 
             transposers.add(GroupTransposer.of(layout));
             runs.add(ColumnRun.of(
-                    transposers.getLast(),
+                    transposers.getLast().getColumns(),
                     IntStream.range(0, layout.getFeatures().size()).toArray()));
         }
         runs.add(plainColumns.selectColumns(firstPairIndex, plainFeatures.size()));
@@ -78,7 +78,9 @@ final class PayloadAssembler {
             }
             transposers
                     .get(group)
-                    .transposeRows(new PackedRows(layouts.get(group), arrays, groupOffsets, rows.rowCount));
+                    .transposeRows(
+                            new PackedRows(layouts.get(group), arrays, groupOffsets, rows.rowCount),
+                            /* prefetch= */ false);
         }
         return new PayloadColumns(presenceCount.countBits(rows.rowCount), runs);
     }

@@ -1,52 +1,49 @@
 package io.trimfan.core.row;
 
-import io.trimfan.core.column.PayloadWriter;
+import java.util.Arrays;
 
-/** Adjacent non-nullable elements of one width, each of which is a column. */
-final class FixedColumns extends SectionColumns {
-    private final int width;
-    private final int offset;
-    private final WordMatrix matrix;
-    private int columnSize;
+/** A range of a fixed section, each of whose elements is a column. */
+final class FixedColumns implements SectionColumns {
+    private final ColumnBuffer columns;
+    private final MatrixTransposer matrix;
+    private final int[] featureIndexes;
 
-    FixedColumns(int width, int offset, int size) {
-        this.width = width;
-        this.offset = offset;
-        matrix = new WordMatrix(width * Byte.SIZE, size / width);
+    // By position in featureIndexes, within the range.
+    private final int[] valueOffsets;
+    private final int[] valueSizes;
+
+    private final int size;
+    private int columnOffset;
+
+    FixedColumns(GroupLayout layout, int width, int[] featureIndexes, ColumnBuffer columns) {
+        this.columns = columns;
+        this.featureIndexes = featureIndexes;
+        int offset = layout.fixedOffsets[featureIndexes[0]];
+        valueOffsets = Arrays.stream(featureIndexes)
+                .map(index -> layout.fixedOffsets[index] - offset)
+                .toArray();
+        valueSizes = Arrays.stream(featureIndexes)
+                .map(index -> layout.features[index].getValueSize())
+                .toArray();
+        size = valueOffsets[featureIndexes.length - 1] + valueSizes[featureIndexes.length - 1];
+        matrix = new MatrixTransposer(width, offset, size);
     }
 
     @Override
-    void reset(int rowCount) {
-        matrix.reset(rowCount);
-        columnSize = rowCount * width;
-    }
+    public void reset(int rowCount) {
+        columnOffset = columns.allocateBytes((long) size * rowCount);
 
-    @Override
-    void loadRows(PackedRows rows, int[] cursors, int fromRow, int toRow) {
-        for (int row = fromRow; row < toRow; row++) {
-            matrix.loadRow(row, rows.arrays()[row], rows.offsets()[row] + offset);
+        for (int member = 0; member < featureIndexes.length; member++) {
+            columns.setValues(
+                    featureIndexes[member],
+                    columnOffset + valueOffsets[member] * rowCount,
+                    valueSizes[member] * rowCount);
         }
     }
 
     @Override
-    void finish() {
-        matrix.transposeTiles();
-    }
-
-    @Override
-    long getValueSize(int column, int elementCount) {
-        return (long) elementCount * columnSize;
-    }
-
-    @Override
-    void writeFeature(int column, int elementCount, PayloadWriter writer) {
-        for (int element = 0; element < elementCount; element++) {
-            writer.appendValues(matrix.getBytes(), matrix.getColumnOffset(column + element), columnSize);
-        }
-    }
-
-    @Override
-    long getRetainedSize() {
-        return matrix.getBytes().length;
+    public void loadRows(PackedRows rows, int[] cursors, int fromRow, int toRow) {
+        matrix.transposeRows(
+                rows.arrays(), rows.offsets(), fromRow, toRow, columns.getBytes(), columnOffset, rows.rowCount());
     }
 }

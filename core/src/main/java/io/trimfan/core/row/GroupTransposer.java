@@ -1,46 +1,34 @@
 package io.trimfan.core.row;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.primitives.Ints;
 import io.trimfan.core.Prefetch;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.column.ColumnSource;
-import io.trimfan.core.column.PayloadWriter;
 import io.trimfan.core.row.GroupLayout.FixedSection;
 import io.trimfan.core.row.GroupLayout.SparseSection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns packed rows of one layout into payload columns, which stay valid until the next {@link #transposeRows}. Columns
  * are feature indexes of the layout. It reuses its memory, and is not thread-safe.
  */
-public final class GroupTransposer implements ColumnSource {
-
+public final class GroupTransposer {
+    /** A multiple of every tile's row count. */
     private static final int BLOCK_ROW_COUNT = 64;
 
     private final GroupLayout layout;
     private final List<SectionColumns> sections = new ArrayList<>();
 
-    // By feature index.
-    private final @Nullable SectionColumns[] sectionByFeature;
-    private final int[] firstColumns;
-    private final int[] elementCounts;
+    private final ColumnBuffer columns;
 
     private int[] cursors = new int[0];
 
     /** Creates a transposer that provides at least the features whose indexes are in {@code featureIndexes}. */
     public GroupTransposer(GroupLayout layout, BitSet featureIndexes) {
         this.layout = layout;
-        sectionByFeature = new SectionColumns[layout.features.length];
-        firstColumns = new int[layout.features.length];
-        elementCounts = Arrays.stream(layout.features)
-                .mapToInt(Feature::getElementCount)
-                .toArray();
+        columns = new ColumnBuffer(layout.features.length);
         for (FixedSection section : layout.fixedSections) {
             addFixedColumns(section, featureIndexes);
         }
@@ -54,24 +42,27 @@ public final class GroupTransposer implements ColumnSource {
         return new GroupTransposer(layout, featureIndexes);
     }
 
+    /** Transposes rows that are probably in no CPU cache. */
     public void transposeRows(PackedRows rows) {
+        transposeRows(rows, /* prefetch= */ true);
+    }
+
+    /** Without {@code prefetch}, it suits rows that this thread has just written. */
+    public void transposeRows(PackedRows rows, boolean prefetch) {
         int rowCount = rows.rowCount();
         cursors = Ints.ensureCapacity(cursors, rowCount, 0);
+        for (int row = 0; row < rowCount; row++) {
+            cursors[row] = rows.offsets()[row] + layout.prefixSize;
+        }
+        columns.reset(rowCount);
         for (SectionColumns section : sections) {
             section.reset(rowCount);
         }
         for (int fromRow = 0; fromRow < rowCount; fromRow += BLOCK_ROW_COUNT) {
             int toRow = Math.min(fromRow + BLOCK_ROW_COUNT, rowCount);
-            long sum = 0;
-            // touchRow waits for a row's size, so a loop of independent loads reads the sizes first.
-            for (int row = fromRow; row < toRow; row++) {
-                cursors[row] = rows.offsets()[row] + layout.prefixSize;
-                sum += RowFormat.getGroupSize(rows.arrays()[row], rows.offsets()[row]);
+            if (prefetch) {
+                rows.prefetchRows(fromRow, toRow);
             }
-            for (int row = fromRow; row < toRow; row++) {
-                sum += rows.touchRow(row);
-            }
-            Prefetch.consumeSum(sum);
             for (SectionColumns section : sections) {
                 section.loadRows(rows, cursors, fromRow, toRow);
             }
@@ -79,25 +70,14 @@ public final class GroupTransposer implements ColumnSource {
         sections.forEach(SectionColumns::finish);
     }
 
-    @Override
-    public long getValueSize(int[] columns) {
-        long size = 0;
-        for (int index : columns) {
-            size += requireNonNull(sectionByFeature[index]).getValueSize(firstColumns[index], elementCounts[index]);
-        }
-        return size;
-    }
-
-    @Override
-    public void writeColumns(int[] columns, PayloadWriter writer) {
-        for (int index : columns) {
-            requireNonNull(sectionByFeature[index]).writeFeature(firstColumns[index], elementCounts[index], writer);
-        }
+    /** Returns a view of the columns of the latest {@link #transposeRows}. */
+    public ColumnSource getColumns() {
+        return columns;
     }
 
     /** Returns the bytes of scratch memory held, which follow the largest batch so far. */
     public long getRetainedSize() {
-        long size = 0;
+        long size = columns.getBytes().length;
         for (SectionColumns section : sections) {
             size += section.getRetainedSize();
         }
@@ -116,11 +96,9 @@ public final class GroupTransposer implements ColumnSource {
             if (last + 1 < members.length && offsets[members[last + 1]] - end < Prefetch.CACHE_LINE_SIZE) {
                 continue;
             }
-            int start = offsets[members[first]];
-            sections.add(new FixedColumns(section.width(), start, end - start));
-            for (; first <= last; first++) {
-                assignColumn(members[first], (offsets[members[first]] - start) / section.width());
-            }
+            sections.add(
+                    new FixedColumns(layout, section.width(), Arrays.copyOfRange(members, first, last + 1), columns));
+            first = last + 1;
         }
     }
 
@@ -133,10 +111,10 @@ public final class GroupTransposer implements ColumnSource {
             if (remainingCount == 0) {
                 return;
             }
-            sections.add(new SparseColumns(section));
+            sections.add(new SparseColumns(layout, section, columns));
             for (int column = 0; column < section.bitCount(); column++) {
                 int index = layout.featureByBit[section.firstBit() + column];
-                assignColumn(index, column);
+
                 remainingCount -= featureIndexes.get(index) ? 1 : 0;
             }
         }
@@ -144,14 +122,9 @@ public final class GroupTransposer implements ColumnSource {
             if (remainingCount == 0) {
                 return;
             }
-            sections.add(VariableColumn.of(layout, index));
-            assignColumn(index, 0);
+            sections.add(new VariableColumn(layout, index, columns));
+
             remainingCount -= featureIndexes.get(index) ? 1 : 0;
         }
-    }
-
-    private void assignColumn(int featureIndex, int column) {
-        sectionByFeature[featureIndex] = sections.getLast();
-        firstColumns[featureIndex] = column;
     }
 }

@@ -27,6 +27,18 @@ public record PackedRows(GroupLayout layout, byte[][] arrays, int[] offsets, int
         return Prefetch.touchLines(arrays[row], offsets[row], offsets[row] + size);
     }
 
+    void prefetchRows(int fromRow, int toRow) {
+        long sum = 0;
+        // touchRow waits for a row's size, so a loop of independent loads reads the sizes first.
+        for (int row = fromRow; row < toRow; row++) {
+            sum += RowFormat.getGroupSize(arrays[row], offsets[row]);
+        }
+        for (int row = fromRow; row < toRow; row++) {
+            sum += touchRow(row);
+        }
+        Prefetch.consumeSum(sum);
+    }
+
     /** Returns a view of the given rows. */
     public PackedRows selectRows(int[] rows) {
         PackedRows selected = allocateRows(layout, rows.length);

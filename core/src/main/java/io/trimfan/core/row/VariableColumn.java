@@ -2,154 +2,108 @@ package io.trimfan.core.row;
 
 import io.trimfan.core.Bytes;
 import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.column.PayloadWriter;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One feature of the variable section: a list or a nullable vector. */
-abstract sealed class VariableColumn extends SectionColumns {
-    private final int presenceBit;
+final class VariableColumn implements SectionColumns {
+    private final GroupLayout layout;
+    private final int featureIndex;
+    private final Feature feature;
+    private final ColumnBuffer columns;
+
+    /** Null for a list. */
+    private final @Nullable MatrixTransposer vectorTransposer;
+
     private byte[] presence = new byte[0];
-    private int rowCount;
-    int valueCount;
+    private byte[] listLengths = new byte[0];
 
-    private VariableColumn(int presenceBit) {
-        this.presenceBit = presenceBit;
+    /** The elements of the non-null values in row order, in {@code [0, elementSize)}. */
+    private byte[] elements = new byte[0];
+
+    private int elementSize;
+    private int presenceSize;
+    private int valueCount;
+
+    VariableColumn(GroupLayout layout, int featureIndex, ColumnBuffer columns) {
+        this.layout = layout;
+        this.featureIndex = featureIndex;
+        this.columns = columns;
+        feature = layout.features[featureIndex];
+        vectorTransposer =
+                feature.list() ? null : new MatrixTransposer(feature.type().getByteWidth(), 0, feature.getValueSize());
     }
-
-    static VariableColumn of(GroupLayout layout, int featureIndex) {
-        Feature feature = layout.features[featureIndex];
-        int presenceBit = layout.presenceBits[featureIndex];
-        return feature.list() ? new ListColumn(presenceBit) : new VectorColumn(presenceBit, feature);
-    }
-
-    /** Stores the value at {@code offset} under the index {@link #valueCount}, and returns its size. */
-    abstract int loadValue(byte[] bytes, int offset);
-
-    abstract void writeValues(PayloadWriter writer);
 
     @Override
-    void reset(int newRowCount) {
-        rowCount = newRowCount;
+    public void reset(int rowCount) {
         valueCount = 0;
-        presence = Bytes.ensureCapacity(presence, Math.ceilDiv(rowCount, Byte.SIZE));
-        Arrays.fill(presence, (byte) 0);
+        elementSize = 0;
+        presenceSize = Math.ceilDiv(rowCount, Byte.SIZE);
+        presence = Bytes.ensureCapacity(presence, presenceSize);
+        Arrays.fill(presence, 0, presenceSize, (byte) 0);
+        listLengths = Bytes.ensureCapacity(listLengths, feature.list() ? (long) rowCount * Integer.BYTES : 0);
     }
 
     @Override
-    final void loadRows(PackedRows rows, int[] cursors, int fromRow, int toRow) {
+    public void loadRows(PackedRows rows, int[] cursors, int fromRow, int toRow) {
         for (int row = fromRow; row < toRow; row++) {
             byte[] bytes = rows.arrays()[row];
-            if (presenceBit >= 0) {
-                if (!Bytes.isBitSet(bytes, rows.offsets()[row], presenceBit)) {
-                    continue;
-                }
+            if (layout.isPresent(featureIndex, bytes, rows.offsets()[row])) {
                 Bytes.setBit(presence, row);
+                cursors[row] = loadValue(bytes, cursors[row]);
             }
-            cursors[row] += loadValue(bytes, cursors[row]);
-            valueCount++;
         }
     }
 
     @Override
-    final void writeFeature(int column, int elementCount, PayloadWriter writer) {
-        if (presenceBit >= 0) {
-            writer.appendPresence(presence, 0, rowCount);
+    public void finish() {
+        if (feature.nullable()) {
+            columns.setPresence(featureIndex, appendBytes(presence, presenceSize));
         }
-        writeValues(writer);
-    }
-
-    private static final class ListColumn extends VariableColumn {
-        private byte[] lengths = new byte[0];
-        private byte[] ids = new byte[0];
-        private int idSize;
-
-        ListColumn(int presenceBit) {
-            super(presenceBit);
-        }
-
-        @Override
-        void reset(int newRowCount) {
-            super.reset(newRowCount);
-            lengths = Bytes.ensureCapacity(lengths, (long) newRowCount * Integer.BYTES);
-            idSize = 0;
-        }
-
-        @Override
-        int loadValue(byte[] bytes, int offset) {
-            int length = Bytes.getInt(bytes, offset);
-            int size = length * Long.BYTES;
-            Bytes.setInt(lengths, valueCount * Integer.BYTES, length);
-            if (idSize + size > ids.length) {
-                ids = Bytes.ensureCapacity(ids, idSize + size);
-            }
-            System.arraycopy(bytes, offset + Integer.BYTES, ids, idSize, size);
-            idSize += size;
-            return Integer.BYTES + size;
-        }
-
-        @Override
-        void finish() {}
-
-        @Override
-        long getValueSize(int column, int elementCount) {
-            return (long) valueCount * Integer.BYTES + idSize;
-        }
-
-        @Override
-        void writeValues(PayloadWriter writer) {
-            writer.appendValues(lengths, 0, valueCount * Integer.BYTES);
-            writer.appendValues(ids, 0, idSize);
-        }
-
-        @Override
-        long getRetainedSize() {
-            return (long) lengths.length + ids.length;
+        int lengthSize = feature.list() ? valueCount * Integer.BYTES : 0;
+        int offset = columns.allocateBytes((long) lengthSize + elementSize);
+        columns.setValues(featureIndex, offset, lengthSize + elementSize);
+        if (vectorTransposer == null) {
+            System.arraycopy(listLengths, 0, columns.getBytes(), offset, lengthSize);
+            System.arraycopy(elements, 0, columns.getBytes(), offset + lengthSize, elementSize);
+        } else {
+            transposeVectors(vectorTransposer, offset);
         }
     }
 
-    private static final class VectorColumn extends VariableColumn {
-        private final Feature feature;
-        private final WordMatrix matrix;
+    @Override
+    public long getRetainedSize() {
+        return (long) listLengths.length + elements.length;
+    }
 
-        VectorColumn(int presenceBit, Feature feature) {
-            super(presenceBit);
-            this.feature = feature;
-            matrix = new WordMatrix(feature.type().getByteWidth() * Byte.SIZE, feature.dimension());
-        }
+    private void transposeVectors(MatrixTransposer matrix, int targetOffset) {
+        byte[][] arrays = new byte[valueCount][];
+        int[] offsets = new int[valueCount];
+        Arrays.fill(arrays, elements);
+        Arrays.setAll(offsets, index -> index * feature.getValueSize());
+        matrix.transposeRows(arrays, offsets, 0, valueCount, columns.getBytes(), targetOffset, valueCount);
+    }
 
-        @Override
-        void reset(int newRowCount) {
-            super.reset(newRowCount);
-            matrix.reset(newRowCount);
-        }
+    private int appendBytes(byte[] source, int size) {
+        int offset = columns.allocateBytes(size);
+        System.arraycopy(source, 0, columns.getBytes(), offset, size);
+        return offset;
+    }
 
-        @Override
-        int loadValue(byte[] bytes, int offset) {
-            matrix.loadRow(valueCount, bytes, offset);
-            return feature.getValueSize();
+    /** Appends the value at {@code offset}, and returns its end. */
+    private int loadValue(byte[] bytes, int offset) {
+        int start = offset;
+        int end = offset + layout.getVariableSize(featureIndex, bytes, offset);
+        if (feature.list()) {
+            Bytes.setInt(listLengths, valueCount * Integer.BYTES, Bytes.getInt(bytes, offset));
+            start += Integer.BYTES;
         }
-
-        @Override
-        void finish() {
-            matrix.transposeTiles();
+        if (end - start > elements.length - elementSize) {
+            elements = Bytes.ensureCapacity(elements, (long) elementSize + end - start);
         }
-
-        @Override
-        long getValueSize(int column, int elementCount) {
-            return (long) valueCount * feature.getValueSize();
-        }
-
-        @Override
-        void writeValues(PayloadWriter writer) {
-            int columnSize = valueCount * feature.type().getByteWidth();
-            for (int element = 0; element < feature.dimension(); element++) {
-                writer.appendValues(matrix.getBytes(), matrix.getColumnOffset(element), columnSize);
-            }
-        }
-
-        @Override
-        long getRetainedSize() {
-            return matrix.getBytes().length;
-        }
+        System.arraycopy(bytes, start, elements, elementSize, end - start);
+        elementSize += end - start;
+        valueCount++;
+        return end;
     }
 }

@@ -81,9 +81,9 @@ final class ColumnCache {
         if (entry.transposer == null || entry.featureSet.cardinality() > featureCount) {
             entry.transposer = new GroupTransposer(rows.layout(), entry.featureSet);
         } else if (loaded) {
-            return entry.transposer;
+            return entry.transposer.getColumns();
         }
         entry.transposer.transposeRows(rows);
-        return entry.transposer;
+        return entry.transposer.getColumns();
     }
 }

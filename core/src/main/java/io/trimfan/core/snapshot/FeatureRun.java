@@ -38,10 +38,16 @@ final class FeatureRun {
     private final List<Feature> features;
     private final Scope scope;
     private final String groupName;
+    private final @Nullable Column inlineColumn;
     private @Nullable Binding lastBinding;
 
     FeatureRun(List<Feature> features) {
+        this(features, null);
+    }
+
+    private FeatureRun(List<Feature> features, @Nullable Column inlineColumn) {
         this.features = features;
+        this.inlineColumn = inlineColumn;
         scope = features.getFirst().scope();
         groupName = features.getFirst().group();
     }
@@ -67,8 +73,8 @@ final class FeatureRun {
 
     /** Returns the values of a run that {@link #splitAtInline} made of an inline feature, or null for any other. */
     @Nullable
-    Column findInlineColumn(InlineFeatures inline) {
-        return inline.findColumn(features.getFirst());
+    Column getInlineColumn() {
+        return inlineColumn;
     }
 
     /** Splits this run so that each inline feature is a run by itself. */
@@ -79,11 +85,12 @@ final class FeatureRun {
         List<FeatureRun> runs = new ArrayList<>();
         int start = 0;
         for (int index = 0; index < features.size(); index++) {
-            if (inline.findColumn(features.get(index)) != null) {
+            Column column = inline.findColumn(features.get(index));
+            if (column != null) {
                 if (start < index) {
                     runs.add(new FeatureRun(features.subList(start, index)));
                 }
-                runs.add(new FeatureRun(List.of(features.get(index))));
+                runs.add(new FeatureRun(List.of(features.get(index)), column));
                 start = index + 1;
             }
         }

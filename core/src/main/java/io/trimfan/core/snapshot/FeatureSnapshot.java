@@ -33,6 +33,11 @@ public record FeatureSnapshot(
         return candidates.getCount();
     }
 
+    /** Estimates the size of the rows as stored, which is close to that of an untrimmed payload, from a sample. */
+    public long estimateStoredBytes() {
+        return user.estimateByteSize() + candidates.estimateByteSize();
+    }
+
     /** Returns a copy of the values of all four scopes that a model sees for one candidate. */
     public Map<String, FeatureValue> toValues(int candidateIndex) {
         Map<String, FeatureValue> values = new LinkedHashMap<>();

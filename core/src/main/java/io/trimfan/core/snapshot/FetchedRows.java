@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Lists would box every ID; instances are never compared.
 public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes) {
+    private static final int SAMPLE_ROW_COUNT = 32;
+
     public FetchedRows {
         checkArgument(ids.length == rows.length, "%s ids require as many rows, got %s", ids.length, rows.length);
     }
@@ -42,6 +44,16 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
     public long getRevision(int index) {
         Row row = rows[index];
         return row == null ? 0 : row.getRevision();
+    }
+
+    long estimateByteSize() {
+        int sampleCount = Math.min(rows.length, SAMPLE_ROW_COUNT);
+        long sampleSize = 0;
+        for (int index = 0; index < sampleCount; index++) {
+            Row row = rows[(2 * index + 1) * rows.length / (2 * sampleCount)];
+            sampleSize += row == null ? 0 : row.getByteSize();
+        }
+        return sampleCount == 0 ? 0 : sampleSize * rows.length / sampleCount;
     }
 
     UnscoredReason getAbsenceReason(int index) {

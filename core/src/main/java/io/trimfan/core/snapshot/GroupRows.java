@@ -10,6 +10,7 @@ import io.trimfan.core.row.Row;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Where one group is, for each user or candidate of a snapshot. */
 final class GroupRows {
@@ -25,16 +26,23 @@ final class GroupRows {
         int count = snapshot.getRows(scope).getCount();
         arrays = new byte[count][];
         offsets = new int[count];
-        for (int index = 0; index < count; index++) {
+        @Nullable Row[] storedRows = snapshot.getRows(scope).rows();
+        for (int index = 0; index < count; ) {
             Row row = snapshot.findRow(scope, index, groupName);
             if (row == null) {
-                absentEntities.set(index);
+                absentEntities.set(index++);
                 continue;
             }
+            // Nearly all rows have one shape, so the group is looked up once for a run of them.
             int groupIndex = row.indexOfGroup(groupName);
-            arrays[index] = row.getBytes();
-            offsets[index] = row.getGroupOffset(groupIndex);
-            getVariant(row.getLayout(groupIndex)).entities().set(index);
+            int firstIndex = index;
+            for (Row next = row;
+                    next != null && next.hasSameShape(row);
+                    next = index < count ? storedRows[index] : null) {
+                arrays[index] = next.getBytes();
+                offsets[index++] = next.getGroupOffset(groupIndex);
+            }
+            getVariant(row.getLayout(groupIndex)).entities().set(firstIndex, index);
         }
     }
 

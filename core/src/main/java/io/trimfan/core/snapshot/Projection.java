@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one signature reads of one snapshot. Its payload has a row for each candidate that is not unscored, in request
- * order. The methods that measure or write the payload fail after the projector's next {@link Projector#project}.
+ * order. The methods that measure or write the payload fail once the projector has made another projection.
  */
 public final class Projection {
     private final SnapshotIndex index;
@@ -89,7 +89,7 @@ public final class Projection {
         List<PackedRows> groups = new ArrayList<>();
         for (FeatureRun run : runs) {
             if (run.getScope() == Scope.CANDIDATE) {
-                if (getRowCount() == 0 || run.findInlineColumn(getSnapshot().inline()) != null) {
+                if (getRowCount() == 0 || run.getInlineColumn() != null) {
                     return List.of();
                 }
                 groups.add(index.getGroupRows(run).selectRows(selection.candidateByRow, run));

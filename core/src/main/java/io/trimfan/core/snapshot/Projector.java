@@ -15,22 +15,27 @@ public final class Projector {
     private final LruCache<Signature, ProjectionPlan> plans = new LruCache<>(MAX_PLAN_COUNT, ProjectionPlan::of);
     private final ColumnCache columnCache = new ColumnCache();
     private @Nullable SnapshotIndex index;
+    private @Nullable Projection latestProjection;
     private long projectionCount;
 
-    /** Returns a projection whose payload can be measured and written until the next call. */
+    /** Returns a projection whose payload can be measured and written until a call with other arguments. */
     public Projection project(FeatureSnapshot snapshot, Signature signature) {
         if (index == null || !isLatest(snapshot)) {
             columnCache.invalidateColumns();
             index = new SnapshotIndex(snapshot, columnCache);
+        } else if (latestProjection != null && latestProjection.getSignature().equals(signature)) {
+            return latestProjection;
         }
         long sequenceNumber = ++projectionCount;
-        return new Projection(index, plans.getValue(signature), () -> projectionCount == sequenceNumber);
+        latestProjection = new Projection(index, plans.getValue(signature), () -> projectionCount == sequenceNumber);
+        return latestProjection;
     }
 
     /** Drops the references to {@code snapshot}, whose rows may be views that keep much larger arrays in memory. */
     public void releaseSnapshot(FeatureSnapshot snapshot) {
         if (isLatest(snapshot)) {
             index = null;
+            latestProjection = null;
         }
     }
 

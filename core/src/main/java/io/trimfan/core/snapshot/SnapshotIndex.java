@@ -38,7 +38,7 @@ final class SnapshotIndex {
         Absences absences = new Absences();
         for (FeatureRun run : runs) {
             Feature first = run.getFeatures().getFirst();
-            if (run.findInlineColumn(snapshot.inline()) != null) {
+            if (run.getInlineColumn() != null) {
                 continue;
             }
             if (!run.getScope().isStored()) {
@@ -67,7 +67,7 @@ final class SnapshotIndex {
 
     /** Returns the columns of a run that is present for every candidate of the non-empty {@code selection}. */
     ColumnRun getColumns(FeatureRun run, Selection selection) {
-        Column inline = run.findInlineColumn(snapshot.inline());
+        Column inline = run.getInlineColumn();
         if (inline != null) {
             return selection.selectRows(inline);
         }

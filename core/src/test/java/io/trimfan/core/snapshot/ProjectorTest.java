@@ -20,6 +20,7 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -119,6 +120,19 @@ class ProjectorTest {
         assertThat(ProjectorPropertyTest.writePayload(projection))
                 .isEqualTo(PayloadBuilder.buildPayload(
                         projection.getSignature(), List.of(wider.toValues(), current.toValues())));
+    }
+
+    @Test
+    void storedBytesAreEstimatedFromASample() {
+        Row row = createRow(CTR);
+        Row[] rows = new Row[1_000];
+        Arrays.fill(rows, 0, 250, row);
+        FeatureSnapshot snapshot = new FeatureSnapshot(
+                FetchedRows.of(1, row),
+                FetchedRows.of(new long[rows.length], rows),
+                InlineFeatures.NONE,
+                ColdStartRows.NONE);
+        assertThat(snapshot.estimateStoredBytes()).isEqualTo(251L * row.getByteSize());
     }
 
     @Test

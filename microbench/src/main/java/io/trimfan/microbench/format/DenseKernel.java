@@ -48,7 +48,7 @@ enum DenseKernel {
         }
     },
 
-    /** The masked swaps of the production kernel, one tile at a time in scalar code. */
+    /** The masked swaps of {@link WordMatrix}, one tile at a time in scalar code. */
     SCALAR_SWAR {
         @Override
         void transposeRows(PackedRows rows, int width, int columnCount, byte[] output, int stride) {

@@ -11,7 +11,7 @@ import org.openjdk.jmh.annotations.Setup;
 public class DenseKernelBenchmark extends FormatBenchmark {
     private static final int ROW_SIZE = 320;
 
-    @Param({"PRODUCTION", "ROW_BY_ROW", "BLOCKED", "SCALAR_SWAR", "VECTOR_GATHER"})
+    @Param({"PRODUCTION", "WORD_MATRIX", "ROW_BY_ROW", "BLOCKED", "SCALAR_SWAR", "VECTOR_GATHER"})
     public String kernel;
 
     @Param({"INT8", "FLOAT16", "FLOAT32"})
@@ -26,6 +26,13 @@ public class DenseKernelBenchmark extends FormatBenchmark {
         if (kernel.equals("PRODUCTION")) {
             GroupTransposer transposer = GroupTransposer.of(input.rows().layout());
             transposition = () -> transposer.transposeRows(input.rows());
+            return;
+        }
+        if (kernel.equals("WORD_MATRIX")) {
+            WordMatrix matrix = new WordMatrix(width * Byte.SIZE, ROW_SIZE / width);
+            transposition = () -> matrix.transposeRows(input.rows());
+            transposition.run();
+            input.checkColumns(matrix.getBytes(), matrix.getColumnStride());
             return;
         }
         DenseKernel rejected = DenseKernel.valueOf(kernel);

@@ -241,7 +241,7 @@ final class FanOut {
         calls.forEach(PartitionCall::abandonAttempts);
         payloads.releasePayloads();
         context.metrics().recordStage(Stage.PROJECTION, payloads.getBuildNanos());
-        context.metrics().recordBytes(sentBytes, requiredBytes, payloads.measureStoredBytes() * calls.size());
+        context.metrics().recordBytes(sentBytes, requiredBytes, input.snapshot.estimateStoredBytes() * calls.size());
         if (timer != null) {
             timer.cancel();
         }

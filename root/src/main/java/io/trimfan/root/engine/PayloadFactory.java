@@ -3,14 +3,11 @@ package io.trimfan.root.engine;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.reuse.ReusePayload;
 import io.trimfan.core.reuse.RowQuery;
-import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FeatureSnapshot;
-import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.Projection;
 import io.trimfan.transport.Payload;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -117,17 +114,6 @@ final class PayloadFactory {
 
     long getBuildNanos() {
         return buildNanos;
-    }
-
-    /** Returns the size of the snapshot's rows as stored, which is close to that of an untrimmed payload. */
-    long measureStoredBytes() {
-        long byteCount = 0;
-        for (FetchedRows fetched : List.of(snapshot.user(), snapshot.candidates())) {
-            for (Row row : fetched.rows()) {
-                byteCount += row == null ? 0 : row.getByteSize();
-            }
-        }
-        return byteCount;
     }
 
     private Projection projectSnapshot(Signature signature) {

@@ -23,7 +23,7 @@ public record RootStatus(
     /**
      * The root's requests, and the bytes that it sent to leaves for them.
      *
-     * @param untrimmedBytes what sending the whole stored rows to every partition would have cost
+     * @param untrimmedBytes an estimate of what sending the whole stored rows to every partition would have cost
      */
     public record Traffic(
             long requestCount,

@@ -1,16 +1,17 @@
-package io.trimfan.core.row;
+package io.trimfan.microbench.format;
 
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import io.trimfan.core.Bytes;
+import io.trimfan.core.row.PackedRows;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
-/** Transposes a matrix of 1-, 8-, 16-, 32- or 64-bit elements. Reusable and not thread-safe. */
+/** A rejected kernel for a matrix of 1-, 8-, 16-, 32- or 64-bit elements, which makes several passes over its output. */
 final class WordMatrix {
     /*
      * A 64-bit word of a row holds n = 64 / elementBits elements. loadRow copies word w of row r, whole, to word r / n
@@ -34,8 +35,15 @@ final class WordMatrix {
         wordCount = Math.ceilDiv(columnCount, 1 << tileShift);
     }
 
-    /** Makes room for {@code rowCount} rows.  */
-    void reset(int rowCount) {
+    void transposeRows(PackedRows rows) {
+        reset(rows.rowCount());
+        for (int row = 0; row < rows.rowCount(); row++) {
+            loadRow(row, rows.arrays()[row], rows.offsets()[row]);
+        }
+        transposeTiles();
+    }
+
+    private void reset(int rowCount) {
         // An odd number of words keeps the stores of one row out of each other's CPU cache sets.
         columnStride = (Math.ceilDiv(rowCount, 1 << tileShift) | 1) * Long.BYTES;
         long size = ((long) columnStride << tileShift) * wordCount;
@@ -44,7 +52,7 @@ final class WordMatrix {
         Arrays.fill(bytes, 0, (int) size, (byte) 0);
     }
 
-    void loadRow(int row, byte[] source, int sourceOffset) {
+    private void loadRow(int row, byte[] source, int sourceOffset) {
         byte[] target = bytes;
         int tileStride = columnStride << tileShift;
         int offset = (row & ((1 << tileShift) - 1)) * columnStride + (row >>> tileShift) * Long.BYTES;
@@ -56,7 +64,7 @@ final class WordMatrix {
     }
 
     /** Turns the loaded rows into columns. */
-    void transposeTiles() {
+    private void transposeTiles() {
         int tileStride = columnStride << tileShift;
         for (int word = 0; word < wordCount; word++) {
             int end = (word + 1) * tileStride;
@@ -72,8 +80,8 @@ final class WordMatrix {
         return bytes;
     }
 
-    int getColumnOffset(int column) {
-        return column * columnStride;
+    int getColumnStride() {
+        return columnStride;
     }
 
     /** In each pair of runs of {@code size} bytes, swaps the first's {@code mask << shift} with the second's mask. */
