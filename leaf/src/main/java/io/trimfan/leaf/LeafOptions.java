@@ -7,8 +7,10 @@ import io.trimfan.node.NodeOptions;
  * The configuration of a leaf.
  *
  * @param adminPort the port of the metrics and health endpoints
+ * @param expectsRowReuse whether to warm up for row reuse. The leaf accepts it either way.
  */
-public record LeafOptions(NodeOptions node, String partition, int adminPort, int rowCacheMegabytes) {
+public record LeafOptions(
+        NodeOptions node, String partition, int adminPort, int rowCacheMegabytes, boolean expectsRowReuse) {
     public LeafOptions {
         Names.checkName("partition", partition);
     }

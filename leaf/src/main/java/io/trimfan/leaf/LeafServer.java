@@ -72,7 +72,7 @@ public final class LeafServer implements AutoCloseable {
                     .join()
                     .updateDesiredState(DesiredState.of(state.topology(), state.deployments(), options.partition()));
         });
-        if (node.warmUp()) {
+        if (node.warmUp() && options.expectsRowReuse()) {
             LeafWarmUp.warmUpRowReuse();
         }
         logger.info("Reading the registry at {}", node.registry());

@@ -76,13 +76,13 @@ final class LeafWarmUp implements LinkListener {
         this.frames = Iterators.cycle(frames);
     }
 
-    /** Runs in every leaf, since it cannot know whether a root will reuse rows. */
     static void warmUpRowReuse() {
         ReuseWarmUp reuse = new ReuseWarmUp(SIGNATURE.getFeatures());
+        reuse.decodeRequests();
         // As a union, the reuse signature needs no model that reads its features.
         Signature union = reuse.getSignature();
         List<Message> frames = new ArrayList<>();
-        for (ReuseWarmUp.Request request : reuse.createRequests()) {
+        for (ReuseWarmUp.Request request : reuse.getRequests()) {
             frames.add(new CacheQuery(0, union.getId(), copyPayload(request.query())));
             frames.add(createRequest(union, true, request.rowCount(), request.payload()));
         }
@@ -94,6 +94,7 @@ final class LeafWarmUp implements LinkListener {
     static void warmUpScoring(LoadedModel model) {
         List<Message> frames = new ArrayList<>(Collections.nCopies(7, generateRequest(model.getSignature(), 3, 0.5)));
         frames.add(generateRequest(model.getSignature(), 200, 0.9));
+        frames.add(generateRequest(model.getSignature(), 0, 0));
         new LeafWarmUp(model.getSignature(), frames).sendFrames(model, PLAIN_FRAME_COUNT);
     }
 

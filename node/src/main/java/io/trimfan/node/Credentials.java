@@ -166,14 +166,18 @@ public final class Credentials {
 
     /** Refuses to listen without authentication on an address that other machines can reach. */
     public void checkBindAddress(String host) {
+        if (!isLoopback(host) && !isEnabled()) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "host=%s is not a loopback address, so it requires --credentials FILE;"
+                            + " create one with: trimfan credentials generate",
+                    host);
+        }
+    }
+
+    static boolean isLoopback(String host) {
         try {
-            if (!InetAddress.getByName(host).isLoopbackAddress() && !isEnabled()) {
-                throw new TrimfanException(
-                        Code.FAILED_PRECONDITION,
-                        "host=%s is not a loopback address, so it requires --credentials FILE;"
-                                + " create one with: trimfan credentials generate",
-                        host);
-            }
+            return InetAddress.getByName(host).isLoopbackAddress();
         } catch (UnknownHostException e) {
             throw new TrimfanException(Code.INVALID_ARGUMENT, e, "host=%s does not resolve to an address", host);
         }

@@ -38,6 +38,11 @@ public record NodeOptions(
         }
     }
 
+    /** Whether only this machine can connect to the node. */
+    public boolean isLoopback() {
+        return Credentials.isLoopback(bindAddress.getHost());
+    }
+
     /** Returns the address to publish, given the port that was actually bound. */
     public HostAndPort resolveAdvertisedAddress(int boundPort) {
         return advertisedAddress == null

@@ -2,7 +2,9 @@ package io.trimfan.cli.node;
 
 import io.trimfan.leaf.LeafOptions;
 import io.trimfan.leaf.LeafServer;
+import io.trimfan.node.NodeOptions;
 import io.trimfan.node.OldGenerationCollector;
+import io.trimfan.root.engine.RowReuse;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,10 +35,19 @@ public final class LeafCommand implements Callable<Integer> {
             description = "The limit of the off-heap cache for row reuse, from 1 to 4096. Default: 256.")
     private int rowCacheMegabytes = 256;
 
+    @Option(
+            names = "--row-reuse",
+            paramLabel = "on|off|auto",
+            description =
+                    "The roots' setting. The leaf starts faster if they do not reuse rows, and accepts reuse anyway. Default: auto, which expects none on a loopback address.")
+    private RowReuse rowReuse = RowReuse.AUTO;
+
     @Override
     public Integer call() throws InterruptedException {
+        NodeOptions node = nodeFlags.toOptions();
+        boolean expectsRowReuse = rowReuse.isEnabled(node.isLoopback());
         LeafServer server =
-                new LeafServer(new LeafOptions(nodeFlags.toOptions(), partition, adminPort, rowCacheMegabytes));
+                new LeafServer(new LeafOptions(node, partition, adminPort, rowCacheMegabytes, expectsRowReuse));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         OldGenerationCollector.startThread();
         server.start();

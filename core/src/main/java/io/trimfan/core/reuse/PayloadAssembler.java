@@ -45,7 +45,6 @@ final class PayloadAssembler {
                 .count();
         runs.add(plainColumns.selectColumns(0, firstPairIndex));
         for (GroupLayout layout : layouts) {
-
             transposers.add(GroupTransposer.of(layout));
             runs.add(ColumnRun.of(
                     transposers.getLast().getColumns(),
@@ -63,25 +62,36 @@ final class PayloadAssembler {
         plainColumns.wrap(payload, rowCount);
     }
 
-    /** Transposes {@code rows}, all of which are available. It advances their offsets to their ends. */
-    @SuppressWarnings("ReferenceEquality") // Detects that the batch has replaced its array with a larger one.
-    PayloadColumns assembleColumns(RowBatch rows) {
-        if (arrays.length < rows.rowCount || arrays[0] != rows.bytes) {
-            arrays = new byte[rows.rowCount][];
-            groupOffsets = new int[rows.rowCount];
-            Arrays.fill(arrays, rows.bytes);
+    void reset(int rowCount) {
+        if (arrays.length < rowCount) {
+            arrays = new byte[rowCount][];
+            groupOffsets = new int[rowCount];
         }
+        for (GroupTransposer transposer : transposers) {
+            transposer.reset(rowCount);
+        }
+    }
+
+    /**
+     * Loads the next rows, {@code [fromRow, toRow)}, all of which are available. It advances their offsets to their
+     * ends.
+     */
+    void loadRows(RowBatch rows, int fromRow, int toRow) {
+        Arrays.fill(arrays, fromRow, toRow, rows.bytes);
         for (int group = 0; group < layouts.size(); group++) {
-            for (int row = 0; row < rows.rowCount; row++) {
+            for (int row = fromRow; row < toRow; row++) {
                 groupOffsets[row] = rows.offsets[row] + Integer.BYTES;
                 rows.offsets[row] = groupOffsets[row] + Bytes.getInt(rows.bytes, rows.offsets[row]);
             }
-            transposers
-                    .get(group)
-                    .transposeRows(
-                            new PackedRows(layouts.get(group), arrays, groupOffsets, rows.rowCount),
-                            /* prefetch= */ false);
+            PackedRows packedRows = new PackedRows(layouts.get(group), arrays, groupOffsets, rows.rowCount);
+            transposers.get(group).loadRows(packedRows, fromRow, toRow);
         }
-        return new PayloadColumns(presenceCount.countBits(rows.rowCount), runs);
+    }
+
+    PayloadColumns finish(int rowCount) {
+        for (GroupTransposer transposer : transposers) {
+            transposer.finish();
+        }
+        return new PayloadColumns(presenceCount.countBits(rowCount), runs);
     }
 }

@@ -5,10 +5,12 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.trimfan.core.Bytes;
 import io.trimfan.core.LruCache;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadColumns;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.GroupTransposer;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -24,7 +26,9 @@ public final class ReuseDecoder {
     /** The plain payload in native memory, valid until the decoder's next call. */
     public record Assembled(MemorySegment payload, int reusedRowCount) implements Result {}
 
-    /** The rows that are neither inline nor cached. A payload that adds them to its inline rows nearly always succeeds. */
+    /**
+     * The rows that are neither inline nor cached. A payload that adds them to its inline rows nearly always succeeds.
+     */
     public record MissingRows(BitSet rows) implements Result {}
 
     private final TrimmedRowCache cache;
@@ -32,7 +36,6 @@ public final class ReuseDecoder {
             new LruCache<>(MAX_SIGNATURE_COUNT, PayloadAssembler::new);
     private final RowBatch rows = new RowBatch();
     private MemorySegment output = MemorySegment.NULL;
-    private int meanRowSize;
 
     public ReuseDecoder(TrimmedRowCache cache) {
         this.cache = cache;
@@ -41,28 +44,42 @@ public final class ReuseDecoder {
     /**
      * Caches the inline rows of {@code payload} and looks up the others.
      *
-     * @throws io.trimfan.core.TrimfanException if the payload is malformed, in which case nothing is cached
+     * @throws TrimfanException if the payload is malformed, in which case nothing is cached
      */
     public Result decodePayload(Signature signature, MemorySegment payload, int rowCount) {
         PayloadAssembler assembler = assemblers.getValue(signature);
         int inlineRowCount = readPayload(assembler, payload, rowCount);
-        cache.exchangeRows(signature.getId(), rows, meanRowSize);
-        BitSet missingRows = new BitSet(0);
-        for (int row = 0; row < rowCount; row++) {
-            if (!rows.isAvailable(row)) {
-                missingRows.set(row);
-            }
-        }
+        int tag = cache.insertRows(signature.getId(), rows);
+        BitSet missingRows = loadRows(tag, assembler);
         if (!missingRows.isEmpty()) {
             return new MissingRows(missingRows);
         }
-        meanRowSize = rows.end / rowCount;
-        PayloadColumns columns = assembler.assembleColumns(rows);
+
+        PayloadColumns columns = assembler.finish(rowCount);
         if (output.byteSize() < columns.getSize()) {
             output = Arena.ofAuto().allocate(columns.getSize() + output.byteSize() / 4);
         }
         columns.writeTo(output);
         return new Assembled(output.asSlice(0, columns.getSize()), rowCount - inlineRowCount);
+    }
+
+    /**
+     * Passes the rows from the cache to {@code assembler}, and returns those that are missing. Every block uses the
+     * same memory, which therefore stays in the L1 cache.
+     */
+    private BitSet loadRows(int tag, PayloadAssembler assembler) {
+        BitSet missingRows = new BitSet(0);
+        int inlineSize = rows.end;
+        assembler.reset(rows.rowCount);
+        for (int fromRow = 0; fromRow < rows.rowCount; fromRow += GroupTransposer.BLOCK_ROW_COUNT) {
+            int toRow = Math.min(fromRow + GroupTransposer.BLOCK_ROW_COUNT, rows.rowCount);
+            rows.end = inlineSize;
+            cache.copyRows(tag, rows, fromRow, toRow, missingRows);
+            if (missingRows.isEmpty()) {
+                assembler.loadRows(rows, fromRow, toRow);
+            }
+        }
+        return missingRows;
     }
 
     /** Validates the whole payload, loads its keys and inline rows, and returns the number of inline rows. */

@@ -109,7 +109,9 @@ public final class ReusePayload {
         }
     }
 
-    /** Converts the candidate indexes that answer a {@link RowQuery} to rows. They differ if a candidate is unscored. */
+    /**
+     * Converts the candidate indexes that answer a {@link RowQuery} to rows. They differ if a candidate is unscored.
+     */
     public BitSet toRows(BitSet candidateIndexes) {
         BitSet selectedRows = new BitSet(rowCount);
         int skippedCount = 0;

@@ -31,8 +31,12 @@ public final class ReuseWarmUp {
     /** Holds about half of the requests' rows, so that hits, misses and evictions all occur. */
     public static final long CACHE_CAPACITY = 96 << 10;
 
+    /** Together past C2's threshold of 5,000 calls, also for methods that were deoptimized on the way. */
+    private static final int ROUND_COUNT = 24;
+
+    private static final int PAYLOADS_PER_ROUND = 400;
     private static final int REQUEST_COUNT = 16;
-    private static final int MIN_ROW_COUNT = 33;
+    private static final int MIN_ROW_COUNT = 36;
     private static final int ROW_COUNT_STEP = 7;
     private static final int DISTINCT_ROW_COUNT = 30;
 
@@ -44,6 +48,7 @@ public final class ReuseWarmUp {
     private final ReuseEncoder encoder = new ReuseEncoder();
     private final RandomValues values = new RandomValues(1, 0.85);
     private final List<Row> rows;
+    private final List<Request> requests;
 
     /** The requests have {@code inlineFeatures} and synthetic candidate features. */
     public ReuseWarmUp(List<Feature> inlineFeatures) {
@@ -61,6 +66,8 @@ public final class ReuseWarmUp {
                 .map(group -> Row.of(1, List.of(group)))
                 .limit(DISTINCT_ROW_COUNT)
                 .toList();
+        requests =
+                IntStream.range(0, REQUEST_COUNT).mapToObj(this::createRequest).toList();
     }
 
     public Signature getSignature() {
@@ -68,11 +75,30 @@ public final class ReuseWarmUp {
     }
 
     /** Returns requests to send in order, repeatedly, to a cache of {@link #CACHE_CAPACITY}. */
-    public List<Request> createRequests() {
-        return IntStream.range(0, REQUEST_COUNT).mapToObj(this::createRequest).toList();
+    public List<Request> getRequests() {
+        return requests;
     }
 
-    /** All requests share their even rows. Only request 0, the largest, has them inline. */
+    /** Decodes the requests many times. Each round starts anew, so that compiled code also sees memory grow. */
+    public void decodeRequests() {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            // Repeating each request marks every entry as referenced, so that insertions are dropped.
+            int repeatCount = round % 4 == 1 ? 2 : 1;
+            try (TrimmedRowCache cache = new TrimmedRowCache(CACHE_CAPACITY)) {
+                ReuseDecoder decoder = new ReuseDecoder(cache);
+                for (int index = 0; index < PAYLOADS_PER_ROUND; index++) {
+                    Request request = requests.get(index / repeatCount % REQUEST_COUNT);
+                    var _ = cache.findMissingRows(signature.getId(), request.query());
+                    var _ = decoder.decodePayload(signature, request.payload(), request.rowCount());
+                }
+            }
+        }
+    }
+
+    /**
+     * All requests share their even rows. Only request 0, the largest, has them inline. The last request names a row
+     * that is not cached, and has the hash of one that is.
+     */
     private Request createRequest(int index) {
         int rowCount = MIN_ROW_COUNT + (REQUEST_COUNT - 1 - index) * ROW_COUNT_STEP;
         long[] ids = new long[rowCount];
@@ -82,6 +108,11 @@ public final class ReuseWarmUp {
             ids[row] = (long) row * REQUEST_COUNT + (row % 2 == 0 ? 0 : index);
             candidates[row] = rows.get(row % rows.size());
             inlineRows.set(row, index == 0 || row % 2 == 1);
+        }
+        if (index == REQUEST_COUNT - 1) {
+            ids[0]--;
+            candidates[0] =
+                    Row.of(candidates[0].getRevision() + RowQuery.ENTITY_MULTIPLIER, candidates[0].copyGroups());
         }
         InlineFeatures.Builder inline = new InlineFeatures.Builder(rowCount);
         for (Feature feature : signature.getFeaturesExcept(Scope.CANDIDATE)) {

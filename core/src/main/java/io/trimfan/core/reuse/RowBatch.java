@@ -24,9 +24,12 @@ final class RowBatch {
     int[] offsets = new int[0];
     int[] sizes = new int[0];
 
-    // By row, for the cache's use during one call.
+    // By row, for the cache's use during one payload.
     long[] hashes = new long[0];
     int[] locations = new int[0];
+
+    /** Of the latest block of rows. It tells the cache how much of the next block to prefetch. */
+    int meanRowSize;
 
     void reset(int newRowCount) {
         rowCount = newRowCount;

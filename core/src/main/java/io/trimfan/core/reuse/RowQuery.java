@@ -16,6 +16,7 @@ import java.lang.foreign.MemorySegment;
  */
 public final class RowQuery {
     static final int HASH_SIZE = 5;
+    static final long ENTITY_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** In memory, a hash is the high bits of a long. */
     static final int HASH_SHIFT = Long.SIZE - HASH_SIZE * Byte.SIZE;
@@ -55,7 +56,7 @@ public final class RowQuery {
 
     /** Part of the protocol: roots and leaves must compute the same value. */
     static long hashKey(long entityId, long revision) {
-        long hash = (entityId * 0x9E37_79B9_7F4A_7C15L + revision) * 0xBF58_476D_1CE4_E5B9L;
+        long hash = (entityId * ENTITY_MULTIPLIER + revision) * 0xBF58_476D_1CE4_E5B9L;
         return ((hash ^ (hash >>> 31)) * 0x94D0_49BB_1331_11EBL) & (-1L << HASH_SHIFT);
     }
 }

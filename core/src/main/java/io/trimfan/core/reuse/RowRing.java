@@ -36,7 +36,6 @@ final class RowRing {
     /** Bounds one insertion's time. A row is not cached if the hand meets this many referenced entries first. */
     private static final int MAX_SURVIVOR_COUNT = 128;
 
-    private static final int BLOCK_ROW_COUNT = 64;
     private static final int MAX_ROW_PREFETCH_SIZE = 1 << 10;
     private static final int VICTIM_PREFETCH_SIZE = 16 << 10;
 
@@ -111,7 +110,6 @@ final class RowRing {
 
     /** Caches the rows that are available in {@code batch}. */
     void insertRows(int tag, RowBatch batch) {
-
         for (int row = 0; row < batch.rowCount; row++) {
             if (!batch.isAvailable(row) || batch.getRevision(row) == ReuseFormat.NO_REVISION) {
                 continue;
@@ -132,26 +130,23 @@ final class RowRing {
         }
     }
 
-    /**
-     * Copies into {@code batch} the cached rows that it lacks. Concurrent calls race only to set the same bit.
-     * {@code expectedRowSize} says how much of each entry to prefetch.
-     */
-    void copyRows(int tag, RowBatch batch, int expectedRowSize) {
-        for (int row = 0; row < batch.rowCount; row++) {
+    /** See {@link TrimmedRowCache#copyRows}. Concurrent calls race only to set the same bit. */
+    void copyRows(int tag, RowBatch batch, int fromRow, int toRow, BitSet missingRows) {
+        for (int row = fromRow; row < toRow; row++) {
             batch.locations[row] = index.findFirstLocation(batch.hashes[row]);
         }
-        int prefetchSize = HEADER_SIZE + Math.min(expectedRowSize, MAX_ROW_PREFETCH_SIZE) + CACHE_LINE_SIZE;
-        for (int fromRow = 0; fromRow < batch.rowCount; fromRow += BLOCK_ROW_COUNT) {
-            int toRow = Math.min(fromRow + BLOCK_ROW_COUNT, batch.rowCount);
-            for (int offset = 0; offset < prefetchSize; offset += CACHE_LINE_SIZE) {
-                prefetchEntryLines(batch.locations, fromRow, toRow, offset);
-            }
-            for (int row = fromRow; row < toRow; row++) {
-                if (!batch.isAvailable(row)) {
-                    copyRow(tag, batch, row);
-                }
-            }
+        int prefetchSize = HEADER_SIZE + Math.min(batch.meanRowSize, MAX_ROW_PREFETCH_SIZE) + CACHE_LINE_SIZE;
+        for (int offset = 0; offset < prefetchSize; offset += CACHE_LINE_SIZE) {
+            prefetchEntryLines(batch.locations, fromRow, toRow, offset);
         }
+        int totalSize = 0;
+        for (int row = fromRow; row < toRow; row++) {
+            if (!batch.isAvailable(row) && !copyRow(tag, batch, row)) {
+                missingRows.set(row);
+            }
+            totalSize += batch.sizes[row];
+        }
+        batch.meanRowSize = totalSize / (toRow - fromRow);
     }
 
     /** Loads one cache line of each entry. Without a branch or an inner loop, the most loads are in flight. */
@@ -182,7 +177,8 @@ final class RowRing {
         prefetchedVictimCount = count;
     }
 
-    private void copyRow(int tag, RowBatch batch, int row) {
+    /** Returns whether the row is cached. */
+    private boolean copyRow(int tag, RowBatch batch, int row) {
         int location = batch.locations[row];
         if (location != NO_LOCATION && !hasKey(location, tag, batch, row)) {
             location = findLocation(tag, batch, row);
@@ -196,6 +192,7 @@ final class RowRing {
             batch.commitRow(row, size);
             markReferenced(chunk, offset);
         }
+        return location != NO_LOCATION;
     }
 
     private int findLocation(int tag, RowBatch batch, int row) {

@@ -1,8 +1,10 @@
 package io.trimfan.core.reuse;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.LruCache;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.SignatureId;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -56,7 +58,7 @@ public final class TrimmedRowCache implements AutoCloseable {
     /**
      * Answers a {@link RowQuery} with the indexes of the candidates that are not cached for the signature.
      *
-     * @throws io.trimfan.core.TrimfanException if the query is malformed
+     * @throws TrimfanException if the query is malformed
      */
     public BitSet findMissingRows(SignatureId signatureId, MemorySegment query) {
         long[] hashes = RowQuery.readHashes(query);
@@ -71,8 +73,8 @@ public final class TrimmedRowCache implements AutoCloseable {
         }
     }
 
-    /** Caches the rows that {@code batch} has, then copies into it the cached rows that it lacks. */
-    void exchangeRows(SignatureId signatureId, RowBatch batch, int expectedRowSize) {
+    /** Caches the rows that {@code batch} has, and returns the signature's tag for {@link #copyRows}. */
+    int insertRows(SignatureId signatureId, RowBatch batch) {
         long stamp = lock.writeLock();
         try {
             RowRing rows = getRing();
@@ -80,8 +82,17 @@ public final class TrimmedRowCache implements AutoCloseable {
             rows.prefetchSlots(tag, batch);
             rows.insertRows(tag, batch);
             statistics = new Statistics(rows.getRowCount(), rows.getCommittedBytes(), rows.getRevolutionCount());
-            stamp = lock.tryConvertToReadLock(stamp); // Always succeeds for the holder of the write lock.
-            rows.copyRows(tag, batch, expectedRowSize);
+            return tag;
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+
+    /** Makes rows {@code [fromRow, toRow)} of {@code batch} available, or else adds them to {@code missingRows}. */
+    void copyRows(int tag, RowBatch batch, int fromRow, int toRow, BitSet missingRows) {
+        long stamp = lock.readLock();
+        try {
+            requireNonNull(ring).copyRows(tag, batch, fromRow, toRow, missingRows);
         } finally {
             lock.unlock(stamp);
         }

@@ -66,7 +66,6 @@ final class ColumnBuffer implements ColumnSource {
 
     @Override
     public void writeColumns(int[] columns, PayloadWriter writer) {
-
         for (int index : columns) {
             if (presenceOffsets[index] >= 0) {
                 writer.appendPresence(bytes, presenceOffsets[index], rowCount);

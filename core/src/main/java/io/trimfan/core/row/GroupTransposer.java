@@ -11,12 +11,12 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Turns packed rows of one layout into payload columns, which stay valid until the next {@link #transposeRows}. Columns
+ * Turns packed rows of one layout into payload columns, which stay valid until the next {@link #reset}. Columns
  * are feature indexes of the layout. It reuses its memory, and is not thread-safe.
  */
 public final class GroupTransposer {
-    /** A multiple of every tile's row count. */
-    private static final int BLOCK_ROW_COUNT = 64;
+    /** The best number of rows for {@link #loadRows}: whole tiles, which stay in the CPU cache for all sections. */
+    public static final int BLOCK_ROW_COUNT = 64;
 
     private final GroupLayout layout;
     private final List<SectionColumns> sections = new ArrayList<>();
@@ -42,35 +42,43 @@ public final class GroupTransposer {
         return new GroupTransposer(layout, featureIndexes);
     }
 
-    /** Transposes rows that are probably in no CPU cache. */
+    /** Does {@link #reset}, {@link #loadRows} and {@link #finish} for rows that are probably in no CPU cache. */
     public void transposeRows(PackedRows rows) {
-        transposeRows(rows, /* prefetch= */ true);
+        reset(rows.rowCount());
+        for (int fromRow = 0; fromRow < rows.rowCount(); fromRow += BLOCK_ROW_COUNT) {
+            int toRow = Math.min(fromRow + BLOCK_ROW_COUNT, rows.rowCount());
+            rows.prefetchRows(fromRow, toRow);
+            loadRows(rows, fromRow, toRow);
+        }
+        finish();
     }
 
-    /** Without {@code prefetch}, it suits rows that this thread has just written. */
-    public void transposeRows(PackedRows rows, boolean prefetch) {
-        int rowCount = rows.rowCount();
+    public void reset(int rowCount) {
         cursors = Ints.ensureCapacity(cursors, rowCount, 0);
-        for (int row = 0; row < rowCount; row++) {
-            cursors[row] = rows.offsets()[row] + layout.prefixSize;
-        }
         columns.reset(rowCount);
         for (SectionColumns section : sections) {
             section.reset(rowCount);
         }
-        for (int fromRow = 0; fromRow < rowCount; fromRow += BLOCK_ROW_COUNT) {
-            int toRow = Math.min(fromRow + BLOCK_ROW_COUNT, rowCount);
-            if (prefetch) {
-                rows.prefetchRows(fromRow, toRow);
-            }
-            for (SectionColumns section : sections) {
-                section.loadRows(rows, cursors, fromRow, toRow);
-            }
-        }
-        sections.forEach(SectionColumns::finish);
     }
 
-    /** Returns a view of the columns of the latest {@link #transposeRows}. */
+    /** Loads the next rows, {@code [fromRow, toRow)}, which need to be valid only during this call. */
+    public void loadRows(PackedRows rows, int fromRow, int toRow) {
+        for (int row = fromRow; row < toRow; row++) {
+            cursors[row] = rows.offsets()[row] + layout.prefixSize;
+        }
+        for (SectionColumns section : sections) {
+            section.loadRows(rows, cursors, fromRow, toRow);
+        }
+    }
+
+    /** Completes the columns, once every row is loaded. */
+    public void finish() {
+        for (SectionColumns section : sections) {
+            section.finish();
+        }
+    }
+
+    /** Returns a view of the columns of whichever rows were transposed last. */
     public ColumnSource getColumns() {
         return columns;
     }

@@ -37,7 +37,8 @@ final class MatrixTransposer {
     }
 
     /**
-     * Writes rows {@code [fromRow, toRow)} of every column. Columns have room for {@code rowCapacity} rows, and lie back to back from {@code targetOffset}. If the range ends inside an element, the rest of that element is arbitrary.
+     * Writes rows {@code [fromRow, toRow)} of every column. Columns have room for {@code rowCapacity} rows, and lie
+     * back to back from {@code targetOffset}.
      */
     void transposeRows(
             byte[][] arrays, int[] offsets, int fromRow, int toRow, byte[] target, int targetOffset, int rowCapacity) {

@@ -43,7 +43,9 @@ public final class Row {
         System.arraycopy(bytes, offset, target, targetOffset, size);
     }
 
-    /** Returns a view of bytes that {@link #copyTo} wrote for a row of this one's shape, without validating them again. */
+    /**
+     * Returns a view of bytes that {@link #copyTo} wrote for a row of this one's shape, without validating them again.
+     */
     public Row viewSameShape(byte[] source, int sourceOffset, int byteSize) {
         return new Row(layouts, source, sourceOffset, byteSize);
     }

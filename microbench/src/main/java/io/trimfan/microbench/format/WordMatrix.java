@@ -11,7 +11,9 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
-/** A rejected kernel for a matrix of 1-, 8-, 16-, 32- or 64-bit elements, which makes several passes over its output. */
+/**
+ * A rejected kernel for a matrix of 1-, 8-, 16-, 32- or 64-bit elements, which makes several passes over its output.
+ */
 final class WordMatrix {
     /*
      * A 64-bit word of a row holds n = 64 / elementBits elements. loadRow copies word w of row r, whole, to word r / n

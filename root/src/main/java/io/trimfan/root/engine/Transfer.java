@@ -62,7 +62,7 @@ final class Transfer {
             return;
         }
         int candidateCount = fanOut.getInput().snapshot().getCandidateCount();
-        if (settings.rowReuse().isEnabled(connection)
+        if (settings.rowReuse().isEnabled(connection.isLocal())
                 && candidateCount >= MIN_REUSE_CANDIDATE_COUNT
                 && connection.getReuseBudget().isReuseAffordable(candidateCount)) {
             reusable = payloads.findReusableRows(signature);
