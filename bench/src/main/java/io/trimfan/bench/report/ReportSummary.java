@@ -81,6 +81,8 @@ public final class ReportSummary {
         if (report.rollbackSecondsMax() > 0) {
             lines.put("rollback", formatText("%.2f s at most", report.rollbackSecondsMax()));
         }
+        lines.putAll(ResourceTrend.describeTrends(
+                report.resources(), report.timeline().size()));
         return lines;
     }
 
