@@ -25,6 +25,15 @@ public final class Prefetch {
         }
     }
 
+    /** Loads {@code values} into the CPU cache. */
+    public static void loadArray(int[] values) {
+        int sum = 0;
+        for (int index = 0; index < values.length; index += CACHE_LINE_SIZE / Integer.BYTES) {
+            sum += values[index];
+        }
+        consumeSum(sum);
+    }
+
     /** Keeps the JIT compiler from removing the loads that {@code sum} depends on, without a shared write. */
     public static void consumeSum(long sum) {
         if (sum == Integer.MIN_VALUE) {

@@ -16,8 +16,10 @@ final class BucketWeights {
     /** Returns {@code initialSum} plus the weights of the {@code length} IDs at {@code offset}, added in order. */
     float addList(MemorySegment payload, long offset, int length, float initialSum) {
         float sum = initialSum;
-        for (int index = 0; index < length; index++) {
-            sum += getWeight(payload.get(Elements.LONG, offset + (long) index * Long.BYTES));
+        // With != this is not a counted loop for C2, whose pre-loop and post-loop would cost more than a few IDs do.
+        long endOffset = offset + (long) length * Long.BYTES;
+        for (long idOffset = offset; idOffset != endOffset; idOffset += Long.BYTES) {
+            sum += getWeight(payload.get(Elements.LONG, idOffset));
         }
         return sum;
     }

@@ -20,7 +20,7 @@ import jdk.incubator.vector.VectorOperators;
  * offset}. There are no scalar tail loops.
  */
 final class LinearKernels {
-    /** The number of elements that a kernel may access after the end of the column and of the sums. */
+    /** The number of elements that a kernel may access after the end of a column, its presence bits and the sums. */
     static final int PADDING_COUNT = Long.SIZE;
 
     // Only AVX-512 expands in one instruction, and Vector.expand has no NEON implementation at all.
@@ -28,6 +28,9 @@ final class LinearKernels {
 
     /** For each combination of one vector's presence bits: the index of each lane's value, or -1 if it is null. */
     private static final int[] EXPANSION_TABLE = new int[EXPANDS_BY_TABLE ? (1 << INT_LANE_COUNT) * INT_LANE_COUNT : 0];
+
+    /** The rows per read of presence bits: one vector, but whole bytes, so that all reads have the same shift. */
+    private static final int PRESENCE_STEP = Math.max(INT_LANE_COUNT, Byte.SIZE);
 
     private static final int FLOAT16_SHIFT = 13;
     private static final int FLOAT16_MAGNITUDE_MASK = 0x7fff << FLOAT16_SHIFT;
@@ -102,13 +105,13 @@ final class LinearKernels {
     }
 
     /**
-     * Reads a column that holds only the rows whose bit is set in {@code presence}, counting from {@code firstBit}. The
-     * other rows take {@code nullValue}.
+     * Reads a column that holds only the rows whose bit is set in {@code presenceSegment}, counting from {@code
+     * firstBit}. The other rows take {@code nullValue}.
      */
     static void addNullableFloat32(
             MemorySegment columnSegment,
             long offset,
-            long[] presence,
+            MemorySegment presenceSegment,
             long firstBit,
             float nullValue,
             float weight,
@@ -118,11 +121,14 @@ final class LinearKernels {
         MemorySegment sums = NativeSegments.TYPE.cast(sumSegment);
         FloatVector weights = FloatVector.broadcast(FLOATS, weight);
         FloatVector nullProducts = weights.mul(nullValue);
+        MemorySegment presence = NativeSegments.TYPE.cast(presenceSegment);
+        long presenceOffset = firstBit >>> 3;
+        int shift = (int) firstBit & (Byte.SIZE - 1);
         long valueOffset = offset;
-        for (int word = 0; word < Bitsets.countWords(rowCount); word++) {
-            long wordBits = Bitsets.readWord(presence, firstBit, word);
-            for (int bit = 0; bit < Long.SIZE; bit += INT_LANE_COUNT) {
-                int laneBits = (int) (wordBits >>> bit) & ((1 << INT_LANE_COUNT) - 1);
+        for (int step = 0; step < (rowCount + PRESENCE_STEP - 1) / PRESENCE_STEP; step++) {
+            int stepBits = presence.get(Elements.INT, presenceOffset + (long) step * (PRESENCE_STEP / Byte.SIZE));
+            for (int bit = 0; bit < PRESENCE_STEP; bit += INT_LANE_COUNT) {
+                int laneBits = (stepBits >>> (shift + bit)) & ((1 << INT_LANE_COUNT) - 1);
                 FloatVector packed = FloatVector.fromMemorySegment(FLOATS, column, valueOffset, LITTLE_ENDIAN)
                         .mul(weights);
                 FloatVector products;
@@ -135,7 +141,7 @@ final class LinearKernels {
                     VectorMask<Float> present = VectorMask.fromLong(FLOATS, laneBits);
                     products = nullProducts.blend(packed.expand(present), present);
                 }
-                long sumOffset = ((long) word * Long.SIZE + bit) * Float.BYTES;
+                long sumOffset = ((long) step * PRESENCE_STEP + bit) * Float.BYTES;
                 products.add(FloatVector.fromMemorySegment(FLOATS, sums, sumOffset, LITTLE_ENDIAN))
                         .intoMemorySegment(sums, sumOffset, LITTLE_ENDIAN);
                 valueOffset += (long) Integer.bitCount(laneBits) * Float.BYTES;

@@ -15,9 +15,10 @@ final class LinearScorer implements BatchScorer {
     private final Link link;
 
     private final PaddedColumn paddedColumn = new PaddedColumn();
+    private final PaddedColumn paddedPresence = new PaddedColumn();
 
-    private MemorySegment sums = NativeSegments.allocateAligned(0);
-    private MemorySegment convertedValues = NativeSegments.allocateAligned(0);
+    private MemorySegment sums = NativeSegments.allocateAligned(PaddedColumn.INITIAL_SIZE);
+    private MemorySegment convertedValues = NativeSegments.allocateAligned(PaddedColumn.INITIAL_SIZE);
 
     LinearScorer(LinearTerm[] terms, float bias, Link link) {
         this.terms = terms;
@@ -107,8 +108,12 @@ final class LinearScorer implements BatchScorer {
             addColumn(batch.getSegment(), columnOffset, term.type, 1, convertedValues, valueCount);
         }
         long firstBit = batch.getFirstPresenceBit(term.featureIndex);
+        int rowCount = batch.getRowCount();
+        MemorySegment presence = paddedPresence.selectColumn(
+                batch.getSegment(), firstBit / Byte.SIZE, (rowCount + LinearKernels.PADDING_COUNT) / Byte.SIZE);
+        long paddedFirstBit = paddedPresence.getOffset() * Byte.SIZE + firstBit % Byte.SIZE;
         LinearKernels.addNullableFloat32(
-                column, offset, batch.getPresenceWords(), firstBit, term.nullValue, weight, sums, batch.getRowCount());
+                column, offset, presence, paddedFirstBit, term.nullValue, weight, sums, rowCount);
     }
 
     private void writeScores(float[] scores, int rowCount) {

@@ -5,7 +5,6 @@ import io.trimfan.model.tree.TreeNode;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Function;
 
 /**
  * The trees of an ensemble in one array, 16 bytes per node, each tree in breadth-first order. A node is identified by
@@ -19,7 +18,11 @@ final class NodeTable {
      */
     record Entry(long operand, int tag, boolean childrenSwapped) {}
 
-    private static final int WORDS_PER_NODE = 2;
+    interface Encoder {
+        Entry encodeNode(TreeNode node, int treeIndex);
+    }
+
+    static final int WORDS_PER_NODE = 2;
 
     // 256 KiB. More would evict the payload from the L2 cache.
     private static final int MAX_PREFETCHED_WORD_COUNT = 1 << 15;
@@ -28,7 +31,7 @@ final class NodeTable {
     private final long[] words;
     private final int[] roots;
 
-    NodeTable(List<TreeNode> trees, Function<TreeNode, Entry> encoder) {
+    NodeTable(List<TreeNode> trees, Encoder encoder) {
         int nodeCount =
                 trees.stream().mapToInt(tree -> 2 * tree.countLeaves() - 1).sum();
         words = new long[nodeCount * WORDS_PER_NODE];
@@ -39,7 +42,7 @@ final class NodeTable {
             roots[treeIndex] = node;
             for (queue.add(trees.get(treeIndex)); !queue.isEmpty(); node += WORDS_PER_NODE) {
                 TreeNode source = queue.remove();
-                Entry entry = encoder.apply(source);
+                Entry entry = encoder.encodeNode(source, treeIndex);
                 int firstChild = node;
                 if (source instanceof TreeNode.Split split) {
                     firstChild += (queue.size() + 1) * WORDS_PER_NODE;

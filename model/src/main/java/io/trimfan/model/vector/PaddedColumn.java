@@ -7,7 +7,10 @@ import java.lang.foreign.MemorySegment;
  * payload itself, except for its last columns and those of a heap segment, which are copied.
  */
 final class PaddedColumn {
-    private MemorySegment copy = NativeSegments.allocateAligned(0);
+    /** Fits a column of 1,024 rows, so that a new scorer's first batch takes no branch that C2 has omitted. */
+    static final int INITIAL_SIZE = (1024 + LinearKernels.PADDING_COUNT) * Long.BYTES;
+
+    private MemorySegment copy = NativeSegments.allocateAligned(INITIAL_SIZE);
     private long offset;
 
     /** Returns a segment in which {@code paddedSize} bytes at {@link #getOffset} are readable. */

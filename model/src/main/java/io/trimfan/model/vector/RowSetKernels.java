@@ -31,13 +31,19 @@ final class RowSetKernels {
 
     private RowSetKernels() {}
 
-    /** Moves the matching rows of a non-empty set to {@code newSet}, and returns a result of {@link RowSets#splitSet}. */
-    static int moveRows(long[] words, int set, int newSet, long[] matches) {
+    /** Implements {@link RowSets#splitSet}. It reads one more word of {@code matches} than a set has. */
+    static int moveRows(long[] words, int set, int newSet, long[] matches, int firstBit) {
         long anyMatching = 0;
         long anyRemaining = 0;
         for (int word = 0; word < RowSets.WORD_COUNT; word += LONG_LANE_COUNT) {
             LongVector rows = LongVector.fromArray(LONGS, words, set + word);
-            LongVector matching = LongVector.fromArray(LONGS, matches, word).and(rows);
+            LongVector highBits = LongVector.fromArray(LONGS, matches, word + 1)
+                    .lanewise(LSHL, 1)
+                    .lanewise(LSHL, ~firstBit);
+            LongVector matching = LongVector.fromArray(LONGS, matches, word)
+                    .lanewise(LSHR, firstBit)
+                    .or(highBits)
+                    .and(rows);
             matching.intoArray(words, newSet + word);
             rows.sub(matching).intoArray(words, set + word);
             anyMatching |= matching.reinterpretAsInts().compare(NE, 0).toLong();
@@ -45,7 +51,7 @@ final class RowSetKernels {
                     .compare(NE, rows.reinterpretAsInts())
                     .toLong();
         }
-        return (int) ((-anyMatching >>> 63) * 2 + (-anyRemaining >>> 63)) - 1;
+        return (int) ((-anyMatching >>> 63) * 2 + (-anyRemaining >>> 63));
     }
 
     /**

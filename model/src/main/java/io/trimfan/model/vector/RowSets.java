@@ -1,45 +1,51 @@
 package io.trimfan.model.vector;
 
+import io.trimfan.core.Bytes;
+
 /** A pool of bitsets over the rows of one tile. A set is identified by the index of its first word. */
 final class RowSets {
     static final int MAX_ROW_COUNT = 1024;
     static final int WORD_COUNT = MAX_ROW_COUNT / Long.SIZE;
 
-    // The results of splitSet. The first two equal the outcome that all rows share.
-    static final int NONE_MATCH = 0;
-    static final int ALL_MATCH = 1;
-    static final int SOME_MATCH = 2;
-
+    private final long[] allRows = new long[WORD_COUNT];
     private final long[] words;
-    private int lastSet;
+    private int nextSet;
 
-    /** Creates a pool for trees of at most {@code maxLeafCount} leaves. */
+    /** Creates a pool for trees of {@code maxLeafCount} leaves in all. Above {@link #MAX_ROW_COUNT} it is one tree. */
     RowSets(int maxLeafCount) {
-        // The sets are disjoint and non-empty, and splitSet needs one more as scratch.
+        // The sets of a tree are disjoint and non-empty, and splitSet needs one more as scratch.
         words = new long[(Math.min(maxLeafCount, MAX_ROW_COUNT) + 1) * WORD_COUNT];
     }
 
-    /** Releases all sets, and returns a new copy of {@code rows}. */
-    int resetSets(long[] rows) {
-        System.arraycopy(rows, 0, words, 0, WORD_COUNT);
-        lastSet = 0;
-        return lastSet;
-    }
-
-    /** If {@link #SOME_MATCH}, moves the rows of {@code set} that are in {@code matches} to a new last set. */
-    int splitSet(int set, long[] matches) {
-        int newSet = lastSet + WORD_COUNT;
-        int result = RowSetKernels.moveRows(words, set, newSet, matches);
-        if (result == SOME_MATCH) {
-            lastSet = newSet;
-        } else if (result == ALL_MATCH) {
-            System.arraycopy(words, newSet, words, set, WORD_COUNT);
+    void setRowCount(int rowCount) {
+        for (int word = 0; word < WORD_COUNT; word++) {
+            allRows[word] = Bytes.getLowMask(Math.max(rowCount - word * Long.SIZE, 0));
         }
-        return result;
     }
 
-    int getLastSet() {
-        return lastSet;
+    void releaseSets() {
+        nextSet = 0;
+    }
+
+    int createSetOfAllRows() {
+        int set = nextSet;
+        System.arraycopy(allRows, 0, words, set, WORD_COUNT);
+        nextSet += WORD_COUNT;
+        return set;
+    }
+
+    /**
+     * Moves the rows of {@code set} that are in {@code matches}, counting from {@code firstBit}, to {@link #getNextSet}.
+     * Bit 0 of the result tells whether any row stayed, and bit 1 whether any moved.
+     */
+    int splitSet(int set, long[] matches, int firstBit) {
+        int nonEmptySets = RowSetKernels.moveRows(words, set, nextSet, matches, firstBit);
+        nextSet += (nonEmptySets >> 1) * WORD_COUNT;
+        return nonEmptySets;
+    }
+
+    int getNextSet() {
+        return nextSet;
     }
 
     /** Returns the backing array of all sets. */

@@ -2,6 +2,7 @@ package io.trimfan.model.vector;
 
 import static java.util.Objects.requireNonNull;
 
+import io.trimfan.core.Prefetch;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import java.lang.foreign.MemorySegment;
@@ -86,6 +87,15 @@ final class RowTile {
     long getElementOffset(int featureIndex, int elementIndex, int byteWidth) {
         int index = elementIndex * getValueCount(featureIndex) + firstValueIndexes[featureIndex];
         return getBatch().getValueOffset(featureIndex) + (long) index * byteWidth;
+    }
+
+    /** Loads the tables that {@link #getElementOffset} reads. */
+    void prefetchOffsets() {
+        long sum = 0;
+        for (int index = 0; index < firstValueIndexes.length; index += Prefetch.CACHE_LINE_SIZE / Integer.BYTES) {
+            sum += getElementOffset(index, 0, Byte.BYTES);
+        }
+        Prefetch.consumeSum(sum);
     }
 
     /**

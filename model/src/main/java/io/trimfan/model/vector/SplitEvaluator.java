@@ -1,9 +1,8 @@
 package io.trimfan.model.vector;
 
-import static io.trimfan.model.vector.ScanTrees.NULL_MATCHES;
 import static io.trimfan.model.vector.ScanTrees.USES_PREDICATE;
 
-import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.Prefetch;
 import java.lang.foreign.MemorySegment;
 import java.util.function.DoublePredicate;
 
@@ -11,120 +10,129 @@ import java.util.function.DoublePredicate;
 final class SplitEvaluator {
     private final ScanTrees trees;
     private final RowTile tile;
+    private final RowSets rowSets;
 
     // One bit per non-null value. The extra word makes a read at any bit offset safe.
     private final long[] valueMatches = new long[RowSets.WORD_COUNT + 1];
-    private final long[] rowMatches = new long[RowSets.WORD_COUNT];
     private final PaddedColumn paddedColumn = new PaddedColumn();
 
-    SplitEvaluator(ScanTrees trees, RowTile tile) {
+    SplitEvaluator(ScanTrees trees, RowTile tile, RowSets rowSets) {
         this.trees = trees;
         this.tile = tile;
+        this.rowSets = rowSets;
+    }
+
+    /** Loads the tables that {@link #locateColumn} reads in random order. */
+    void prefetchLocations() {
+        Prefetch.loadArray(trees.featureIndexes);
+        Prefetch.loadArray(trees.elementIndexes);
+        tile.prefetchOffsets();
+    }
+
+    void locateColumn(SplitVisit visit) {
+        int inputIndex = ScanTrees.getInputIndex(visit.tag);
+        int featureIndex = trees.featureIndexes[inputIndex];
+        visit.valueOffset = tile.getElementOffset(
+                featureIndex, trees.elementIndexes[inputIndex], ScanTrees.getByteWidth(visit.tag));
+        visit.firstPresenceBit = tile.getBatch().getFirstPresenceBit(featureIndex) + tile.getFirstRow();
+        visit.valueCount = tile.getValueCount(featureIndex);
     }
 
     /** Returns 1 if the only row of the split's column matches, or else 0. */
-    int evaluateScalar(int tag, long operand) {
-        int inputIndex = ScanTrees.getInputIndex(tag);
-        if (tile.getValueCount(trees.featureIndexes[inputIndex]) == 0) {
-            return tag & NULL_MATCHES;
+    int evaluateScalar(SplitVisit visit) {
+        int tag = visit.tag;
+        if (visit.valueCount == 0) {
+            return ScanTrees.getNullOutcome(tag);
         }
-        long bits = Elements.readBits(tile.getSegment(), getOffset(tag), ScanTrees.getByteWidth(tag));
+        long bits = Elements.readBits(tile.getSegment(), visit.valueOffset, ScanTrees.getByteWidth(tag));
         if ((tag & USES_PREDICATE) != 0) {
-            return trees.predicates.get((int) operand).test(trees.inputs[inputIndex].decodeBits(bits)) ? 1 : 0;
+            double value = trees.inputs[ScanTrees.getInputIndex(tag)].decodeBits(bits);
+            return trees.predicates.get((int) visit.operand).test(value) ? 1 : 0;
         }
-        return (bits ^ ScanTrees.getFlipMask(tag)) > operand ? 1 : 0;
+        return (int) Bitsets.compareGreater(bits ^ ScanTrees.getFlipMask(tag), visit.operand);
     }
 
-    /**
-     * Returns a bitset of the matching rows, valid until the next call. Its bits are arbitrary for rows outside the set
-     * that starts at {@code rowSets[rowSet]}.
-     */
-    long[] evaluateColumn(int tag, long operand, long[] rowSets, int rowSet) {
-        if ((tag & USES_PREDICATE) != 0) {
-            return testRows(tag, trees.predicates.get((int) operand), rowSets, rowSet);
+    /** Computes {@link SplitVisit#matches}. */
+    void evaluateColumn(SplitVisit visit) {
+        visit.firstMatchBit = 0;
+        if ((visit.tag & USES_PREDICATE) != 0) {
+            testRows(visit);
+            return;
         }
-        int featureIndex = trees.featureIndexes[ScanTrees.getInputIndex(tag)];
-        int valueCount = tile.getValueCount(featureIndex);
-        compareValues(tag, operand, Math.min(valueCount, tile.getRowCount()));
-        ColumnBatch batch = tile.getBatch();
-        if (valueCount == batch.getRowCount()) {
-            return valueMatches;
+        boolean hasNulls = visit.valueCount < tile.getBatch().getRowCount();
+        compareValues(visit, hasNulls ? valueMatches : visit.matches);
+        if (hasNulls) {
+            long[] presenceWords = tile.getBatch().getPresenceWords();
+            long lastWord = (visit.firstPresenceBit >>> 6) + RowSets.WORD_COUNT;
+            if (visit.valueCount <= Long.SIZE && lastWord < presenceWords.length) {
+                expandSingleWord(visit, presenceWords);
+            } else {
+                expandMatches(visit, presenceWords);
+            }
         }
-        long firstBit = batch.getFirstPresenceBit(featureIndex) + tile.getFirstRow();
-        if (valueCount <= Long.SIZE) {
-            expandSingleWord(batch.getPresenceWords(), firstBit, -(tag & NULL_MATCHES));
-        } else {
-            expandMatches(batch.getPresenceWords(), firstBit, -(tag & NULL_MATCHES));
-        }
-        return rowMatches;
     }
 
-    private void compareValues(int tag, long bound, int maxValueCount) {
-        int byteWidth = ScanTrees.getByteWidth(tag);
-        int wordCount = Bitsets.countWords(maxValueCount);
-        MemorySegment segment =
-                paddedColumn.selectColumn(tile.getSegment(), getOffset(tag), (long) wordCount * Long.SIZE * byteWidth);
+    private void compareValues(SplitVisit visit, long[] matches) {
+        int byteWidth = ScanTrees.getByteWidth(visit.tag);
+        int wordCount = Bitsets.countWords(Math.min(visit.valueCount, tile.getRowCount()));
+        MemorySegment segment = paddedColumn.selectColumn(
+                tile.getSegment(), visit.valueOffset, (long) wordCount * Long.SIZE * byteWidth);
         long offset = paddedColumn.getOffset();
-        long flip = ScanTrees.getFlipMask(tag);
+        long flip = ScanTrees.getFlipMask(visit.tag);
+        long bound = visit.operand;
         switch (byteWidth) {
-            case Byte.BYTES -> CompareKernels.compareBytes(segment, offset, flip, bound, valueMatches, wordCount);
-            case Short.BYTES -> CompareKernels.compareShorts(segment, offset, flip, bound, valueMatches, wordCount);
-            case Integer.BYTES -> CompareKernels.compareInts(segment, offset, flip, bound, valueMatches, wordCount);
-            default -> CompareKernels.compareLongs(segment, offset, flip, bound, valueMatches, wordCount);
+            case Byte.BYTES -> CompareKernels.compareBytes(segment, offset, flip, bound, matches, wordCount);
+            case Short.BYTES -> CompareKernels.compareShorts(segment, offset, flip, bound, matches, wordCount);
+            case Integer.BYTES -> CompareKernels.compareInts(segment, offset, flip, bound, matches, wordCount);
+            default -> CompareKernels.compareLongs(segment, offset, flip, bound, matches, wordCount);
         }
     }
 
-    /** Moves the bit of each non-null value to its row, and gives null rows the bits of {@code nullMatches}. */
-    private void expandMatches(long[] presenceWords, long firstBit, long nullMatches) {
+    /** Moves the bit of each non-null value to its row, and gives null rows the split's outcome for null. */
+    private void expandMatches(SplitVisit visit, long[] presenceWords) {
+        long nullMatches = -ScanTrees.getNullOutcome(visit.tag);
         int valueIndex = 0;
         for (int word = 0; word < tile.getWordCount(); word++) {
-            long presence = Bitsets.readWord(presenceWords, firstBit, word);
+            long presence = Bitsets.readWord(presenceWords, visit.firstPresenceBit, word);
             long bits = Bitsets.readWord(valueMatches, valueIndex, 0);
-            rowMatches[word] = Long.expand(bits ^ nullMatches, presence) ^ nullMatches;
+            visit.matches[word] = Long.expand(bits ^ nullMatches, presence) ^ nullMatches;
             valueIndex += Long.bitCount(presence);
         }
     }
 
     /**
-     * Equals {@link #expandMatches} for at most 64 values, in half the time: their bits stay in a register, and it aligns
-     * the result instead of both operands.
+     * Equals {@link #expandMatches} for at most 64 values, whose bits stay in a register. The matches keep the alignment
+     * of the presence bits, and the constant trip count lets C2 unroll the loop fully.
      */
-    private void expandSingleWord(long[] presenceWords, long firstBit, long nullMatches) {
-        int firstWord = (int) (firstBit >>> 6);
-        int shift = (int) firstBit;
+    private void expandSingleWord(SplitVisit visit, long[] presenceWords) {
+        long nullMatches = -ScanTrees.getNullOutcome(visit.tag);
+        int firstWord = (int) (visit.firstPresenceBit >>> 6);
+        visit.firstMatchBit = (int) visit.firstPresenceBit & (Long.SIZE - 1);
         long bits = valueMatches[0] ^ nullMatches;
-        long presence = presenceWords[firstWord] >>> shift;
-        long carry = Long.expand(bits, presence);
-        for (int word = 0; word < tile.getWordCount(); word++) {
+        long presence = presenceWords[firstWord] & (-1L << visit.firstMatchBit);
+        visit.matches[0] = Long.expand(bits, presence) ^ nullMatches;
+        for (int word = 1; word <= RowSets.WORD_COUNT; word++) {
             bits >>>= Long.bitCount(presence);
-            presence = presenceWords[firstWord + word + 1];
-            long expanded = Long.expand(bits, presence);
-            rowMatches[word] = (carry | ((expanded << 1) << ~shift)) ^ nullMatches;
-            carry = expanded >>> shift;
+            presence = presenceWords[firstWord + word];
+            visit.matches[word] = Long.expand(bits, presence) ^ nullMatches;
         }
     }
 
-    private long[] testRows(int tag, DoublePredicate predicate, long[] rowSets, int rowSet) {
-        InputColumn input = trees.inputs[ScanTrees.getInputIndex(tag)];
-        long offset = getOffset(tag);
+    private void testRows(SplitVisit visit) {
+        InputColumn input = trees.inputs[ScanTrees.getInputIndex(visit.tag)];
+        DoublePredicate predicate = trees.predicates.get((int) visit.operand);
         int firstValueIndex = 0;
         for (int word = 0; word < tile.getWordCount(); word++) {
             long presence = tile.getPresenceWord(input.featureIndex(), word);
-            long matches = -(tag & NULL_MATCHES) & ~presence;
-            for (long rows = rowSets[rowSet + word] & presence; rows != 0; rows &= rows - 1) {
+            long matches = -ScanTrees.getNullOutcome(visit.tag) & ~presence;
+            for (long rows = rowSets.getWords()[visit.rowSet + word] & presence; rows != 0; rows &= rows - 1) {
                 long rowBit = Long.lowestOneBit(rows);
                 int valueIndex = firstValueIndex + Long.bitCount(presence & (rowBit - 1));
-                matches |= predicate.test(input.readValue(tile.getSegment(), offset, valueIndex)) ? rowBit : 0;
+                double value = input.readValue(tile.getSegment(), visit.valueOffset, valueIndex);
+                matches |= predicate.test(value) ? rowBit : 0;
             }
-            rowMatches[word] = matches;
+            visit.matches[word] = matches;
             firstValueIndex += Long.bitCount(presence);
         }
-        return rowMatches;
-    }
-
-    private long getOffset(int tag) {
-        int inputIndex = ScanTrees.getInputIndex(tag);
-        return tile.getElementOffset(
-                trees.featureIndexes[inputIndex], trees.elementIndexes[inputIndex], ScanTrees.getByteWidth(tag));
     }
 }

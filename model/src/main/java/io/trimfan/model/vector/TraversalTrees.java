@@ -26,7 +26,7 @@ final class TraversalTrees {
 
     TraversalTrees(TreeEnsemble ensemble) {
         layout = new InputMatrix.Layout(InputColumn.compileInputs(ensemble));
-        nodes = new NodeTable(ensemble.trees(), this::encodeNode);
+        nodes = new NodeTable(ensemble.trees(), (node, _) -> encodeNode(node));
     }
 
     private NodeTable.Entry encodeNode(TreeNode node) {

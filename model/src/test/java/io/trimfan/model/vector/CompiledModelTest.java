@@ -189,6 +189,19 @@ class CompiledModelTest implements FeatureProviders {
     }
 
     @Example
+    void scansMoreSmallTreesThanOneGroupHolds() {
+        TreeEnsemble ensemble = createEnsemble(IntStream.range(0, 2 * ScanTrees.LIST_COUNT)
+                .mapToObj(index -> createSearchTree(index, index + 2))
+                .toList());
+        List<Map<String, FeatureValue>> rows = IntStream.range(0, 300)
+                .mapToObj(row -> Map.of(HALF.name(), FeatureValue.ofLongs(HALF, row)))
+                .toList();
+
+        assertEqualsReference(
+                ensemble, CompiledModel.compile(ensemble, TreeAlgorithm.SCAN), List.of(Input.of(HALF_SIGNATURE, rows)));
+    }
+
+    @Example
     void largeModelChangesAlgorithmWithBatchSize() {
         TreeEnsemble ensemble = createEnsemble(Collections.nCopies(200, createSearchTree(-128, 128)));
         RandomValues values = new RandomValues(1, 0);
