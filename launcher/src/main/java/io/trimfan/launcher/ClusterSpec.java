@@ -1,5 +1,6 @@
 package io.trimfan.launcher;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
  * @param arguments further command-line arguments by role, which override the launcher's
  * @param detached whether the nodes may outlive this JVM; if not, the kernel kills them when it dies
  */
+@JsonIgnoreProperties("java_options") // Stored layouts may have this key, always empty.
 public record ClusterSpec(
         Path directory,
         int partitionCount,
