@@ -13,6 +13,7 @@ import io.trimfan.core.TrimfanException.Code;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
@@ -40,7 +41,9 @@ public final class AdminServer implements AutoCloseable {
         }
         server.createContext("/", exchange -> handleRequest(exchange, registry, readiness));
         // On the dispatcher thread, one stalled client would block the health probes.
-        server.setExecutor(Thread::startVirtualThread);
+        // On a virtual thread, BufferedWriter grows with every write, and one scrape allocates 17 MB.
+        server.setExecutor(Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("admin").daemon().factory()));
         server.start();
         return new AdminServer(server);
     }
