@@ -30,9 +30,7 @@ import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
-import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.Ping;
-import io.trimfan.transport.Message.ScoreReply;
 import io.trimfan.transport.Message.ScoreRequest;
 import io.trimfan.transport.Message.UnionDefinition;
 import io.trimfan.transport.Payload;
@@ -57,6 +55,8 @@ final class LeafWarmUp implements LinkListener {
     private static final int REUSE_FRAME_COUNT = 2_000;
     /** Past C2's threshold of 5,000 calls, also for methods that were deoptimized on the way. */
     private static final int PLAIN_FRAME_COUNT = 12_000;
+    /** Too large for one read. */
+    private static final int FRAGMENTED_PAYLOAD_SIZE = 1_100_000;
     /** Ends the frames early for a model that is slow to score. */
     private static final Duration MAX_DURATION = Duration.ofSeconds(8);
 
@@ -92,10 +92,23 @@ final class LeafWarmUp implements LinkListener {
 
     /** Runs with the leaf's first model, because code compiled for another kind of scorer would be discarded. */
     static void warmUpScoring(LoadedModel model) {
-        List<Message> frames = new ArrayList<>(Collections.nCopies(7, generateRequest(model.getSignature(), 3, 0.5)));
-        frames.add(generateRequest(model.getSignature(), 200, 0.9));
-        frames.add(generateRequest(model.getSignature(), 0, 0));
-        new LeafWarmUp(model.getSignature(), frames).sendFrames(model, PLAIN_FRAME_COUNT);
+        Signature signature = model.getSignature();
+        List<Message> frames = new ArrayList<>(Collections.nCopies(80, generateRequest(signature, 3, 0.5)));
+        frames.addAll(Collections.nCopies(10, generateRequest(signature, 200, 0.9)));
+        frames.add(generateRequest(signature, 0, 0));
+        // Otherwise the first expired frame would deoptimize every leaf at once, just when they are overloaded.
+        frames.add(new ScoreRequest(
+                0,
+                signature.getId(),
+                false,
+                System.nanoTime(),
+                -1,
+                0,
+                0,
+                Payload.create(FRAGMENTED_PAYLOAD_SIZE, _ -> {})));
+        // The second session's handshake and first frames are then profiled too, as a real connection's will be.
+        new LeafWarmUp(signature, frames).sendFrames(model, PLAIN_FRAME_COUNT / 8);
+        new LeafWarmUp(signature, frames).sendFrames(model, PLAIN_FRAME_COUNT);
     }
 
     private void sendFrames(LoadedModel model, int frameCount) {
@@ -143,7 +156,7 @@ final class LeafWarmUp implements LinkListener {
 
     @Override
     public void onMessage(Message message, int frameLength) {
-        if (message instanceof Announcement || message instanceof ScoreReply || message instanceof MissingRows) {
+        if (message instanceof Announcement || message instanceof Message.Answer) {
             if (ThreadLocalRandom.current().nextInt(100) == 0) {
                 requireNonNull(link).send(new Ping(System.nanoTime()));
             }

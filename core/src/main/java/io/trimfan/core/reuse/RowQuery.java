@@ -15,7 +15,7 @@ import java.lang.foreign.MemorySegment;
  * a wrong row.
  */
 public final class RowQuery {
-    static final int HASH_SIZE = 5;
+    public static final int HASH_SIZE = 5;
     static final long ENTITY_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** In memory, a hash is the high bits of a long. */

@@ -1,7 +1,6 @@
 package io.trimfan.root.api;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import com.linecorp.armeria.client.BlockingWebClient;
 import com.linecorp.armeria.client.ClientFactory;
@@ -27,11 +26,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Loads and JIT-compiles the client API's request path, so that a root's first real calls meet their deadlines. */
 public final class ApiWarmUp {
-    private static final int MAX_CALL_COUNT = 8_000;
+    private static final int MAX_CALL_COUNT = 12_000;
+    private static final int CALLER_COUNT = 3;
     private static final Duration MAX_DURATION = Duration.ofSeconds(5);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
     private static final int GRPC_CALLS_PER_JSON_CALL = 15;
@@ -101,11 +105,18 @@ public final class ApiWarmUp {
         // The first call of each protocol loads its classes, however long that takes.
         calls.stream().limit(2).forEach(Runnable::run);
         Stopwatch stopwatch = Stopwatch.createStarted();
-        for (Runnable call : Iterables.limit(Iterables.cycle(calls), MAX_CALL_COUNT)) {
-            call.run();
-            if (stopwatch.elapsed().compareTo(maxDuration) > 0) {
-                return;
-            }
+        // Concurrent calls also take the contended branches, which C2 would omit otherwise.
+        try (ExecutorService callers = Executors.newFixedThreadPool(CALLER_COUNT)) {
+            CompletableFuture.allOf(IntStream.range(0, MAX_CALL_COUNT)
+                            .mapToObj(index -> CompletableFuture.runAsync(
+                                    () -> {
+                                        if (stopwatch.elapsed().compareTo(maxDuration) < 0) {
+                                            calls.get(index % calls.size()).run();
+                                        }
+                                    },
+                                    callers))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
         }
     }
 

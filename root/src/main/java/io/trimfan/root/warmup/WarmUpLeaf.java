@@ -2,6 +2,7 @@ package io.trimfan.root.warmup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.trimfan.core.reuse.RowQuery;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class WarmUpLeaf implements LinkListener {
     private final Map<String, Announcement> announcementByPartition;
     private @Nullable Link link;
+    /** Half of the leaves report every row missing, so that the root falls back to plain frames. */
+    private boolean cachesRows;
 
     WarmUpLeaf(Map<String, Announcement> announcementByPartition) {
         this.announcementByPartition = announcementByPartition;
@@ -35,6 +38,7 @@ final class WarmUpLeaf implements LinkListener {
         Link root = requireNonNull(link);
         switch (message) {
             case Hello hello -> {
+                cachesRows = hello.leaf().partition().hashCode() % 2 == 0;
                 root.send(new Welcome(hello.maxProtocolVersion(), hello.leaf()));
                 root.send(
                         requireNonNull(announcementByPartition.get(hello.leaf().partition())));
@@ -46,13 +50,19 @@ final class WarmUpLeaf implements LinkListener {
                         RootWarmUp.NAME,
                         request.signatureId(),
                         new float[request.rowCount()]));
-            case CacheQuery query ->
-                root.send(new MissingRows(
-                        query.requestId(), BitSet.valueOf(new long[] {query.requestId() & 0x5555_5555L})));
+            case CacheQuery query -> root.send(new MissingRows(query.requestId(), selectMissingRows(query)));
             default -> root.send(message);
         }
     }
 
     @Override
     public void onClose(@Nullable Throwable cause) {}
+
+    private BitSet selectMissingRows(CacheQuery query) {
+        BitSet rows = BitSet.valueOf(new long[] {query.requestId() & 0x5555_5555L});
+        if (!cachesRows) {
+            rows.set(0, query.keyHashes().getSize() / RowQuery.HASH_SIZE);
+        }
+        return rows;
+    }
 }
