@@ -16,6 +16,8 @@ import io.trimfan.root.warmup.RootWarmUp;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.NettyConnector;
+import io.trimfan.transport.netty.SenderPool;
+import io.trimfan.transport.netty.ZeroCopyConnector;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,6 +34,7 @@ public final class RootServer implements AutoCloseable {
     private final FeatureStore store;
     private final RegistryClient registry;
     private final EventLoops lanes;
+    private final SenderPool senders;
     private final EngineSettings settings;
     private final ScoringEngine engine;
     private volatile @Nullable ApiServer apiServer;
@@ -43,9 +46,12 @@ public final class RootServer implements AutoCloseable {
         store = FeatureStore.open(options.featureStore());
         registry = RegistryClient.connect(node.registry(), node.credentials());
         lanes = new EventLoops("lane", node.threadCount());
+        senders = new SenderPool(node.threadCount());
         List<LaneRuntime> runtimes = lanes.getSchedulers().stream()
                 .map(scheduler -> new LaneRuntime(
-                        scheduler, new NettyConnector(scheduler, sslContext, options.congestionControl())))
+                        scheduler,
+                        ZeroCopyConnector.wrapIfSupported(
+                                new NettyConnector(scheduler, sslContext, options.congestionControl()), senders)))
                 .toList();
         settings = new EngineSettings(
                 node.id(),
@@ -65,7 +71,7 @@ public final class RootServer implements AutoCloseable {
     public void start() throws InterruptedException {
         registry.watchCluster(engine::updateClusterState);
         if (node.warmUp()) {
-            RootWarmUp.warmUp(settings, store::fetchRows);
+            RootWarmUp.warmUp(settings, store::fetchRows, senders);
         }
         logger.info("Reading the registry at {}", node.registry());
         while (!engine.isReady()) {
@@ -89,6 +95,7 @@ public final class RootServer implements AutoCloseable {
         }
         registry.close();
         lanes.close();
+        senders.close();
         store.close();
     }
 }

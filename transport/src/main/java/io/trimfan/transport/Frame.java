@@ -22,8 +22,8 @@ public record Frame(ByteBuf header, Payload body) {
     public static final int MAX_HANDSHAKE_BODY_LENGTH = 16 << 10;
 
     /** Has 16 MiB chunks: with the default 4 MiB, one request's payloads would allocate and free a whole chunk. */
-    public static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(
-            true, 1, 2 * Runtime.getRuntime().availableProcessors(), 8192, 11, 256, 64, false);
+    public static final ByteBufAllocator ALLOCATOR =
+            new PooledByteBufAllocator(true, 1, Runtime.getRuntime().availableProcessors(), 8192, 11, 256, 64, false);
 
     private static final int HEADER_LENGTH_OFFSET = 4;
     private static final int TYPE_OFFSET = 5;
@@ -93,6 +93,11 @@ public record Frame(ByteBuf header, Payload body) {
         buffer.readerIndex(start).setBytes(start, header);
         header.release();
         return buffer;
+    }
+
+    public void release() {
+        header.release();
+        body.release();
     }
 
     public int getLength() {

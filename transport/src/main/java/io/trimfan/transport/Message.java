@@ -15,6 +15,12 @@ public sealed interface Message {
 
     int MAX_PROTOCOL_VERSION = 1;
 
+    /** A message to which the leaf sends exactly one {@link Answer}. */
+    sealed interface Request extends Message {}
+
+    /** Proves that the leaf has received all of the oldest unanswered {@link Request}. */
+    sealed interface Answer extends Message {}
+
     /** The root's first message. It names the leaf that the root expects, so a reused port cannot answer for it. */
     record Hello(int minProtocolVersion, int maxProtocolVersion, LeafIdentity leaf, String token) implements Message {
         @Override
@@ -74,24 +80,24 @@ public sealed interface Message {
             int rowCount,
             int requiredBytes,
             Payload payload)
-            implements Message {}
+            implements Request {}
 
     /** Asks which of a request's candidates the leaf has no cached row of, trimmed to {@code signatureId}. */
-    record CacheQuery(long requestId, SignatureId signatureId, Payload keyHashes) implements Message {}
+    record CacheQuery(long requestId, SignatureId signatureId, Payload keyHashes) implements Request {}
 
     /** The candidates of a cache query, or the rows of a score request, that the leaf's cache lacks. */
-    record MissingRows(long requestId, BitSet indexes) implements Message {}
+    record MissingRows(long requestId, BitSet indexes) implements Answer {}
 
     /** The scores of a request, with the version that computed them and that version's signature. */
     @SuppressWarnings("ArrayRecordComponent") // Boxed scores would cost an allocation per candidate.
     record ScoreReply(long requestId, String model, String version, SignatureId signatureId, float[] scores)
-            implements Message {}
+            implements Answer {}
 
     /** Rejects a request whose payload the leaf's model cannot read, and names the signature that it can. */
-    record SignatureMismatch(long requestId, Signature requiredSignature) implements Message {}
+    record SignatureMismatch(long requestId, Signature requiredSignature) implements Answer {}
 
     /** Rejects a request for a reason that no resend to this leaf can correct. */
-    record Rejection(long requestId, RejectionReason reason) implements Message {}
+    record Rejection(long requestId, RejectionReason reason) implements Answer {}
 
     /** The names are part of the wire format. */
     enum RejectionReason {

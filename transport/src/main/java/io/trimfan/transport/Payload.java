@@ -23,7 +23,11 @@ public record Payload(ByteBuf buffer, int checksum) {
     /** Returns a pooled off-heap payload of {@code size} bytes, which {@code writer} fills. */
     public static Payload create(int size, Consumer<MemorySegment> writer) {
         ByteBuf buffer = allocateBuffer(checkSize(size));
-        buffer.writerIndex(buffer.writerIndex() + size);
+        return fillBuffer(buffer.writerIndex(buffer.writerIndex() + size), writer);
+    }
+
+    /** Returns a payload that owns {@code buffer}, after {@code writer} has filled its readable bytes. */
+    public static Payload fillBuffer(ByteBuf buffer, Consumer<MemorySegment> writer) {
         try {
             writer.accept(MemorySegment.ofBuffer(buffer.nioBuffer()));
             return of(buffer.retain());

@@ -87,9 +87,9 @@ final class FanOut {
             return;
         }
         try {
-            sendFirstAttempts(startNanos);
+            lane.connector().sendConcurrently(() -> sendFirstAttempts(startNanos));
         } finally {
-            // The lane's next request gets the same memory, while it is still in the CPU cache.
+            // Hedges are rare, so they build their payload again.
             payloads.releaseLatestPayload();
         }
         if (!finished) {

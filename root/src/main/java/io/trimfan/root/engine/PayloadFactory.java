@@ -76,7 +76,7 @@ final class PayloadFactory {
             releaseLatestPayload();
             latestPayload = timeBuild(() -> {
                 Projection projection = projectSnapshot(signature);
-                return Payload.create(projection.getPayloadSize(), projection::writePayload);
+                return lane.connector().createPayload(projection.getPayloadSize(), projection::writePayload);
             });
             latestSignature = signature;
         }

@@ -74,6 +74,7 @@ public final class ScoringEngine implements ScoringService {
             ConnectionPool connections = new ConnectionPool(laneContext, settings.getRootOrdinal(), lanes.size());
             lanes.add(new Lane(
                     runtime.scheduler(),
+                    runtime.connector(),
                     connections,
                     new Projector(),
                     new ReuseEncoder(),

@@ -20,6 +20,8 @@ import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
 import io.trimfan.transport.netty.NettyConnector;
+import io.trimfan.transport.netty.SenderPool;
+import io.trimfan.transport.netty.ZeroCopyConnector;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,11 +42,13 @@ public final class RootWarmUp {
     private RootWarmUp() {}
 
     /** Also reads from {@code realStore}, to compile its client, and discards the rows. */
-    public static void warmUp(EngineSettings settings, RowSource realStore) {
+    public static void warmUp(EngineSettings settings, RowSource realStore, SenderPool senders) {
         WarmUpData data = new WarmUpData();
         try (EventLoops eventLoops = new EventLoops(NAME, 2)) {
             List<LaneRuntime> runtimes = eventLoops.getSchedulers().stream()
-                    .map(scheduler -> new LaneRuntime(scheduler, new NettyConnector(scheduler, null, null)))
+                    .map(scheduler -> new LaneRuntime(
+                            scheduler,
+                            ZeroCopyConnector.wrapIfSupported(new NettyConnector(scheduler, null, null), senders)))
                     .toList();
             RowSource store = (scope, ids) ->
                     realStore.fetchRows(scope, ids).<@Nullable Row[]>handle((_, _) -> data.findRows(scope, ids));

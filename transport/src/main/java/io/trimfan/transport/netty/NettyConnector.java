@@ -18,6 +18,7 @@ import io.trimfan.transport.LinkListener;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a root's TCP connections on one event loop. */
@@ -46,23 +47,35 @@ public final class NettyConnector implements Connector {
 
     @Override
     public void connect(String address, LinkListener listener) {
+        connectChannel(address, listener, _ -> listener);
+    }
+
+    boolean isEncrypted() {
+        return sslContext != null;
+    }
+
+    EventLoopGroup getEventLoop() {
+        return bootstrap.config().group();
+    }
+
+    /** {@code listener} hears of a failure to connect. The link's events go to what {@code decorator} returns. */
+    void connectChannel(String address, LinkListener listener, Function<Channel, LinkListener> decorator) {
         // Name resolution blocks, so it stays off the event loop.
         Thread.startVirtualThread(() -> {
             try {
                 HostAndPort peer = HostAndPort.fromString(address);
-                var _ = createBootstrap(peer, listener)
+                var _ = createBootstrap(peer, decorator)
                         .connect(InetAddress.getByName(peer.getHost()), peer.getPort())
                         .syncUninterruptibly();
             } catch (IOException | RuntimeException e) {
-                EventLoopGroup eventLoop = bootstrap.config().group();
-                if (!eventLoop.isShuttingDown()) {
-                    eventLoop.execute(() -> listener.onClose(e));
+                if (!getEventLoop().isShuttingDown()) {
+                    getEventLoop().execute(() -> listener.onClose(e));
                 }
             }
         });
     }
 
-    private Bootstrap createBootstrap(HostAndPort peer, LinkListener listener) {
+    private Bootstrap createBootstrap(HostAndPort peer, Function<Channel, LinkListener> decorator) {
         return bootstrap.clone().handler(new ChannelInitializer<Channel>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -77,7 +90,7 @@ public final class NettyConnector implements Connector {
                 if (sslContext != null) {
                     channel.pipeline().addLast(sslContext.newHandler(Frame.ALLOCATOR, peer.getHost(), peer.getPort()));
                 }
-                NettyLink.install(channel, listener, READ_SIZE);
+                NettyLink.install(channel, decorator.apply(channel), READ_SIZE);
             }
         });
     }

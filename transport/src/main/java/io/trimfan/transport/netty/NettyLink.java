@@ -7,6 +7,7 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
@@ -36,13 +37,17 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
         scheduler = new EventLoopScheduler(channel.eventLoop());
     }
 
-    /** Attaches {@code listener}. A frame of up to {@code readSize} bytes that arrives whole is never copied. */
+    /** Attaches {@code listener}. Without TLS, a frame of up to {@code readSize} bytes is decoded where it was read. */
     static void install(Channel channel, LinkListener listener, int readSize) {
+        NettyLink link = new NettyLink(channel, listener);
         channel.config()
                 .setAllocator(Frame.ALLOCATOR)
-                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(readSize))
+                .setRecvByteBufAllocator(
+                        channel.pipeline().get(SslHandler.class) == null
+                                ? new AppendingReadAllocator(readSize, link::internalBuffer)
+                                : new FixedRecvByteBufAllocator(readSize))
                 .setWriteBufferWaterMark(SEND_QUEUE_LIMITS);
-        channel.pipeline().addLast(new NettyLink(channel, listener));
+        channel.pipeline().addLast(link);
     }
 
     @Override

@@ -1,0 +1,65 @@
+package io.trimfan.transport.netty;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+
+/** Calls the Linux functions that neither the JDK nor Netty exposes. Pointers are passed as {@code long}. */
+final class Libc {
+    private static final MethodHandle SEND = linkFunction("send", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle SENDFILE =
+            linkFunction("sendfile", JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+
+    private Libc() {}
+
+    /** Returns the number of bytes sent, or -1. */
+    static long send(int socket, long address, long length, int flags) {
+        try {
+            return (long) SEND.invokeExact(socket, address, length, flags);
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call send", e);
+        }
+    }
+
+    /** Returns the number of bytes sent, or -1. */
+    static long sendfile(int socket, int file, long offsetAddress, long length) {
+        try {
+            return (long) SENDFILE.invokeExact(socket, file, offsetAddress, length);
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call sendfile", e);
+        }
+    }
+
+    /** Links and calls a function that takes ints and longs, and fails with -1. Too slow for the request path. */
+    @CanIgnoreReturnValue
+    static long callFunction(String name, MemoryLayout resultLayout, Number... arguments) throws IOException {
+        MemoryLayout[] layouts = Arrays.stream(arguments)
+                .map(argument -> argument instanceof Long ? JAVA_LONG : JAVA_INT)
+                .toArray(MemoryLayout[]::new);
+        long result;
+        try {
+            result = ((Number) linkFunction(name, resultLayout, layouts).invokeWithArguments(Arrays.asList(arguments)))
+                    .longValue();
+        } catch (Throwable e) {
+            throw new IOException("cannot call " + name, e);
+        }
+        if (result == -1) {
+            throw new IOException("%s failed with arguments %s".formatted(name, Arrays.toString(arguments)));
+        }
+        return result;
+    }
+
+    @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
+    private static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
+    }
+}
