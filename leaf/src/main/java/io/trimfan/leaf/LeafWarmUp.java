@@ -52,7 +52,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends frames to a private session over loopback, so that the JIT compiles the path from the socket to the scorer. */
 final class LeafWarmUp implements LinkListener {
-    private static final int REUSE_FRAME_COUNT = 2_000;
+    private static final int START_UP_FRAME_COUNT = 2_000;
     /** Past C2's threshold of 5,000 calls, also for methods that were deoptimized on the way. */
     private static final int PLAIN_FRAME_COUNT = 12_000;
     /** Too large for one read. */
@@ -86,8 +86,13 @@ final class LeafWarmUp implements LinkListener {
             frames.add(new CacheQuery(0, union.getId(), copyPayload(request.query())));
             frames.add(createRequest(union, true, request.rowCount(), request.payload()));
         }
-        LoadedModel model = LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE));
-        new LeafWarmUp(union, frames).sendFrames(model, REUSE_FRAME_COUNT);
+        new LeafWarmUp(union, frames).sendFrames(importMinimalModel(), START_UP_FRAME_COUNT);
+    }
+
+    /** Replaces {@link #warmUpRowReuse}. Without either, {@link #warmUpScoring} times out on a busy machine. */
+    static void warmUpTransport() {
+        new LeafWarmUp(SIGNATURE, List.of(generateRequest(SIGNATURE, 100, 0)))
+                .sendFrames(importMinimalModel(), START_UP_FRAME_COUNT);
     }
 
     /** Runs with the leaf's first model, because code compiled for another kind of scorer would be discarded. */
@@ -167,6 +172,10 @@ final class LeafWarmUp implements LinkListener {
     @Override
     public void onClose(@Nullable Throwable cause) {
         answer.completeExceptionally(new IOException("the warm-up connection closed", cause));
+    }
+
+    private static LoadedModel importMinimalModel() {
+        return LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE));
     }
 
     private static Message generateRequest(Signature signature, int rowCount, double nullFraction) {
