@@ -10,9 +10,11 @@ import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
+import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -131,9 +133,11 @@ public final class ApiWarmUp {
                 .blocking();
     }
 
-    // A gRPC error has status 200 and no content.
+    // A gRPC error has status 200 and no content. Concurrent calls may be refused, since a cold root is slow.
     private static void checkResponse(AggregatedHttpResponse response) {
-        if (!response.status().isSuccess() || response.content().isEmpty()) {
+        boolean refused = response.status().equals(HttpStatus.TOO_MANY_REQUESTS)
+                || response.headers().containsInt(GrpcHeaderNames.GRPC_STATUS, Status.Code.RESOURCE_EXHAUSTED.value());
+        if (!refused && (!response.status().isSuccess() || response.content().isEmpty())) {
             throw new IllegalStateException(
                     "a warm-up call failed: " + response.headers() + " " + response.contentUtf8());
         }
