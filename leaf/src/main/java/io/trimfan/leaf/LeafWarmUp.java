@@ -55,6 +55,8 @@ final class LeafWarmUp implements LinkListener {
     private static final int START_UP_FRAME_COUNT = 2_000;
     /** Past C2's threshold of 5,000 calls, also for methods that were deoptimized on the way. */
     private static final int PLAIN_FRAME_COUNT = 12_000;
+
+    private static final int FRAMES_PER_ROLLOUT = 100;
     /** Too large for one read. */
     private static final int FRAGMENTED_PAYLOAD_SIZE = 1_100_000;
     /** Ends the frames early for a model that is slow to score. */
@@ -65,13 +67,18 @@ final class LeafWarmUp implements LinkListener {
     private static final Signature SIGNATURE = Signature.of(List.of(Feature.of("x", Scope.CONTEXT, ValueType.INT32)));
     private static final String MODEL = """
             {"format": "linear", "bias": 0, "terms": [{"feature": "x", "weight": 1}]}""";
+    private static final LoadedModel MINIMAL_MODEL =
+            LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE));
 
+    private final LoadedModel model;
     private final Signature unionSignature;
     private final Iterator<Message> frames;
+    private Revision revision = Revision.ZERO;
     private volatile @Nullable Link link;
     private volatile CompletableFuture<Boolean> answer = new CompletableFuture<>();
 
-    private LeafWarmUp(Signature unionSignature, List<Message> frames) {
+    private LeafWarmUp(LoadedModel model, Signature unionSignature, List<Message> frames) {
+        this.model = model;
         this.unionSignature = unionSignature;
         this.frames = Iterators.cycle(frames);
     }
@@ -86,13 +93,13 @@ final class LeafWarmUp implements LinkListener {
             frames.add(new CacheQuery(0, union.getId(), copyPayload(request.query())));
             frames.add(createRequest(union, true, request.rowCount(), request.payload()));
         }
-        new LeafWarmUp(union, frames).sendFrames(importMinimalModel(), START_UP_FRAME_COUNT);
+        new LeafWarmUp(MINIMAL_MODEL, union, frames).sendFrames(START_UP_FRAME_COUNT);
     }
 
     /** Replaces {@link #warmUpRowReuse}. Without either, {@link #warmUpScoring} times out on a busy machine. */
     static void warmUpTransport() {
-        new LeafWarmUp(SIGNATURE, List.of(generateRequest(SIGNATURE, 100, 0)))
-                .sendFrames(importMinimalModel(), START_UP_FRAME_COUNT);
+        new LeafWarmUp(MINIMAL_MODEL, SIGNATURE, List.of(generateRequest(SIGNATURE, 100, 0)))
+                .sendFrames(START_UP_FRAME_COUNT);
     }
 
     /** Runs with the leaf's first model, because code compiled for another kind of scorer would be discarded. */
@@ -112,21 +119,20 @@ final class LeafWarmUp implements LinkListener {
                 0,
                 Payload.create(FRAGMENTED_PAYLOAD_SIZE, _ -> {})));
         // The second session's handshake and first frames are then profiled too, as a real connection's will be.
-        new LeafWarmUp(signature, frames).sendFrames(model, PLAIN_FRAME_COUNT / 8);
-        new LeafWarmUp(signature, frames).sendFrames(model, PLAIN_FRAME_COUNT);
+        new LeafWarmUp(model, signature, frames).sendFrames(PLAIN_FRAME_COUNT / 8);
+        new LeafWarmUp(model, signature, frames).sendFrames(PLAIN_FRAME_COUNT);
     }
 
-    private void sendFrames(LoadedModel model, int frameCount) {
+    private void sendFrames(int frameCount) {
         MeterRegistry meters = Metrics.createRegistry();
         try (RowAssembler rows = new RowAssembler(ReuseWarmUp.CACHE_CAPACITY, meters);
                 EventLoops eventLoops = new EventLoops(NAME, 1)) {
             EventLoopScheduler scheduler = eventLoops.getSchedulers().getFirst();
-            ModelManager models = new ModelManager(IDENTITY, scheduler, _ -> CompletableFuture.completedFuture(model));
-            ModelVersion name = model.getName();
-            Revision revision = Revision.ZERO.incrementNumber();
-            models.updateDesiredState(new DesiredState(
-                    new Topology(revision, List.of(NAME), Map.of(NAME, name.model())),
-                    new Deployment(name.model(), revision, name.version(), null, List.of(), List.of())));
+            ModelManager models = new ModelManager(
+                    IDENTITY,
+                    scheduler,
+                    name -> CompletableFuture.completedFuture(name.equals(model.getName()) ? model : MINIMAL_MODEL));
+            models.updateDesiredState(createDeployment(model));
             LeafMetrics metrics = new LeafMetrics(meters);
             int port = LinkServer.listen(
                     eventLoops,
@@ -139,17 +145,39 @@ final class LeafWarmUp implements LinkListener {
             long deadlineNanos = System.nanoTime() + MAX_DURATION.toNanos();
             for (int index = 0; index < frameCount && System.nanoTime() - deadlineNanos < 0; index++) {
                 exchangeFrame();
+                if (index % FRAMES_PER_ROLLOUT == 0) {
+                    rollOutAndBack();
+                }
             }
             JitCompiler.waitUntilIdle(this::exchangeFrame);
         }
     }
 
+    /** The frames in between are scored by a draining version. */
+    private void rollOutAndBack() {
+        sendMessage(createDeployment(MINIMAL_MODEL));
+        exchangeFrame();
+        exchangeFrame();
+        sendMessage(createDeployment(model));
+    }
+
+    private DesiredState createDeployment(LoadedModel deployed) {
+        ModelVersion name = deployed.getName();
+        revision = revision.incrementNumber();
+        return new DesiredState(
+                new Topology(revision, List.of(NAME), Map.of(NAME, name.model())),
+                new Deployment(name.model(), revision, name.version(), null, List.of(), List.of()));
+    }
+
     private void exchangeFrame() {
-        Link leaf = requireNonNull(link);
-        Message frame = frames.next();
         answer = new CompletableFuture<>();
-        leaf.getScheduler().execute(() -> leaf.send(frame));
+        sendMessage(frames.next());
         answer.join();
+    }
+
+    private void sendMessage(Message message) {
+        Link leaf = requireNonNull(link);
+        leaf.getScheduler().execute(() -> leaf.send(message));
     }
 
     @Override
@@ -172,10 +200,6 @@ final class LeafWarmUp implements LinkListener {
     @Override
     public void onClose(@Nullable Throwable cause) {
         answer.completeExceptionally(new IOException("the warm-up connection closed", cause));
-    }
-
-    private static LoadedModel importMinimalModel() {
-        return LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE));
     }
 
     private static Message generateRequest(Signature signature, int rowCount, double nullFraction) {
