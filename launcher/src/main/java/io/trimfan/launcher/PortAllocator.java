@@ -1,22 +1,28 @@
 package io.trimfan.launcher;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Scanner;
 import java.util.stream.IntStream;
 
 /**
  * Finds loopback ports that stay free until their nodes bind them, and while a node restarts.
  *
- * <p>The ports lie below Linux's ephemeral range, so no outgoing connection takes one. They come in aligned blocks. A
+ * <p>The ports lie below Linux's ephemeral range if possible, so no outgoing connection takes one. They come in aligned blocks. A
  * launcher holds a block by listening on its first port, and takes only a block whose ports are all free. So the block
  * stays reserved while the launcher or any of the block's nodes runs, with no lock file to clean up.
  */
@@ -25,13 +31,14 @@ final class PortAllocator implements AutoCloseable {
     private static final int BLOCK_SIZE = 64;
     private static final int BLOCK_COUNT = 300;
 
+    private final List<Integer> blockStarts = listBlockStarts(readFirstEphemeralPort());
     private final List<ServerSocket> reservations = new ArrayList<>();
     private final Queue<Integer> freePorts = new ArrayDeque<>();
 
     int allocatePort() {
-        int firstBlock = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
-        for (int i = 0; i < BLOCK_COUNT && freePorts.isEmpty(); i++) {
-            tryReserveBlock(FIRST_PORT + (firstBlock + i) % BLOCK_COUNT * BLOCK_SIZE);
+        Iterator<Integer> blocks = blockStarts.iterator();
+        while (freePorts.isEmpty() && blocks.hasNext()) {
+            tryReserveBlock(blocks.next());
         }
         if (freePorts.isEmpty()) {
             throw new TrimfanException(
@@ -42,6 +49,25 @@ final class PortAllocator implements AutoCloseable {
                     FIRST_PORT + BLOCK_COUNT * BLOCK_SIZE);
         }
         return freePorts.remove();
+    }
+
+    /** Returns each block's first port, in random order but with the blocks below the ephemeral range first. */
+    static List<Integer> listBlockStarts(int firstEphemeralPort) {
+        List<Integer> ports = new ArrayList<>();
+        for (int block = 0; block < BLOCK_COUNT; block++) {
+            ports.add(FIRST_PORT + block * BLOCK_SIZE);
+        }
+        Collections.shuffle(ports);
+        ports.sort(Comparator.comparing(port -> port + BLOCK_SIZE > firstEphemeralPort));
+        return ports;
+    }
+
+    private static int readFirstEphemeralPort() {
+        try (Scanner range = new Scanner(Path.of("/proc/sys/net/ipv4/ip_local_port_range"), UTF_8)) {
+            return range.nextInt();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void tryReserveBlock(int firstPort) {

@@ -9,6 +9,14 @@ import org.junit.jupiter.api.Test;
 class PortAllocatorTest {
     private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
+    @Test
+    void prefersBlocksBelowALoweredEphemeralRange() {
+        List<Integer> blockStarts = PortAllocator.listBlockStarts(16_384);
+
+        assertThat(blockStarts).hasSize(300).doesNotHaveDuplicates();
+        assertThat(blockStarts.subList(0, 96)).allMatch(port -> port < 16_384);
+    }
+
     /** Without reservations, two of 60 random blocks out of 300 would coincide with probability 0.998. */
     @Test
     void concurrentAllocatorsGetDistinctPortsBelowTheEphemeralRange() {
