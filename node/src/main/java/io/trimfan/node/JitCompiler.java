@@ -1,6 +1,8 @@
 package io.trimfan.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /** Ends a warm-up. Without this wait, the compilations that it queued would compete with the first real requests. */
@@ -10,24 +12,29 @@ public final class JitCompiler {
     private static final Duration CALL_INTERVAL = Duration.ofMillis(25);
 
     private static final int CALLS_PER_WINDOW = 10;
-    /** A process that uses less than an eighth of a core is not compiling. */
-    private static final int IDLE_DIVISOR = 8;
+    private static final Duration WINDOW = CALL_INTERVAL.multipliedBy(CALLS_PER_WINDOW);
+    private static final long MAX_IDLE_COMPILATION_MILLIS = 20;
+    /** A compilation counts only when it ends. Until then, it shows as a busy core. */
+    private static final Duration MAX_IDLE_CPU_TIME = WINDOW.dividedBy(2);
 
     private JitCompiler() {}
 
-    /** Repeats {@code call} at a low rate until the process is otherwise idle, or until a timeout. */
+    /** Repeats {@code call} at a low rate until the compiler is idle, or until a timeout. */
     public static void waitUntilIdle(Runnable call) {
-        Duration window = CALL_INTERVAL.multipliedBy(CALLS_PER_WINDOW);
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        Duration cpuTime;
-        do {
-            cpuTime = getProcessCpuTime();
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        boolean idle = compiler == null; // With -Xint.
+
+        while (!idle && System.nanoTime() - deadlineNanos < 0) {
+            Duration startCpuTime = getProcessCpuTime();
+            long startCompilationMillis = compiler.getTotalCompilationTime();
             for (int index = 0; index < CALLS_PER_WINDOW; index++) {
                 call.run();
                 Uninterruptibles.sleepUninterruptibly(CALL_INTERVAL);
             }
-            cpuTime = getProcessCpuTime().minus(cpuTime);
-        } while (cpuTime.compareTo(window.dividedBy(IDLE_DIVISOR)) > 0 && System.nanoTime() - deadlineNanos < 0);
+            idle = compiler.getTotalCompilationTime() - startCompilationMillis <= MAX_IDLE_COMPILATION_MILLIS
+                    && getProcessCpuTime().minus(startCpuTime).compareTo(MAX_IDLE_CPU_TIME) <= 0;
+        }
     }
 
     private static Duration getProcessCpuTime() {
