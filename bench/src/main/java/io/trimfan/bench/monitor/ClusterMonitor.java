@@ -1,5 +1,7 @@
 package io.trimfan.bench.monitor;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -56,12 +58,17 @@ public final class ClusterMonitor {
         List<CompletableFuture<?>> tasks = new ArrayList<>();
         tasks.add(
                 startSchedule(PROCESS_PERIOD_SECONDS, PROCESS_PERIOD_SECONDS, durationSeconds, this::sampleProcesses));
-        for (MetricsEndpoint endpoint : scrapers.keySet()) {
-            boolean isRoot = endpoint.partition() == null;
-            double period = isRoot ? ROOT_PERIOD_SECONDS : LEAF_PERIOD_SECONDS;
-            double offset = isRoot ? period : period * tasks.size() / scrapers.size();
-            tasks.add(startSchedule(offset, period, durationSeconds, () -> scrapeNode(endpoint)));
-        }
+        scrapers.keySet().stream()
+                .collect(partitioningBy(endpoint -> endpoint.partition() == null))
+                .forEach((isRoot, endpoints) -> {
+                    double period = isRoot ? ROOT_PERIOD_SECONDS : LEAF_PERIOD_SECONDS;
+                    // Simultaneous scrapes would delay the responses that arrive on this machine's link.
+                    for (int index = 0; index < endpoints.size(); index++) {
+                        MetricsEndpoint endpoint = endpoints.get(index);
+                        double offset = period * (index + 1) / endpoints.size();
+                        tasks.add(startSchedule(offset, period, durationSeconds, () -> scrapeNode(endpoint)));
+                    }
+                });
         return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
     }
 
