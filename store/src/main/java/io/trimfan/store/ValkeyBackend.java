@@ -4,20 +4,12 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
-import io.lettuce.core.codec.ByteArrayCodec;
-import io.lettuce.core.output.CommandOutput;
-import io.lettuce.core.protocol.AsyncCommand;
-import io.lettuce.core.protocol.Command;
-import io.lettuce.core.protocol.CommandArgs;
-import io.lettuce.core.protocol.CommandType;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.store.ValkeyConnector.Connection;
 import io.trimfan.store.ValkeyConnector.Timeouts;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Valkey or Redis server or cluster. A row is one string, so a fetch is one pipeline of MGETs. Reads have their
- * own connection and never queue behind this process's writes.
+ * own connection and never queue behind this process's writes. One lost packet can stall that connection for 200 ms,
+ * so a late fetch is repeated on a second one.
  */
 final class ValkeyBackend implements StoreBackend {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
@@ -40,33 +33,18 @@ final class ValkeyBackend implements StoreBackend {
     /** Reads that the server has not answered, timed out or not. */
     private static final int MAX_PENDING_READS = 1024;
 
-    /** Valkey prefetches the memory of 16 keys at a time, and of only the first 16 of one command. */
-    private static final int KEYS_PER_MGET = 16;
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(30);
+    /** Bounds the extra load on a store that is slow for every connection. */
+    private static final int MAX_PENDING_HEDGES = 8;
 
     private static final int KEYS_PER_SCAN = 1000;
 
     private final ValkeyConnector connector;
     private final Connection readConnection;
+    private final Connection hedgeConnection;
+    private final Semaphore hedgePermits = new Semaphore(MAX_PENDING_HEDGES);
     private final Semaphore readPermits = new Semaphore(MAX_PENDING_READS);
     private final ValkeyWriter writer;
-
-    /** Copies the values of an MGET reply into consecutive elements of a shared array. */
-    private static final class RowsOutput extends CommandOutput<byte[], byte[], byte[][]> {
-        private int nextIndex;
-
-        RowsOutput(byte[][] rows, int firstIndex) {
-            super(ByteArrayCodec.INSTANCE, rows);
-            nextIndex = firstIndex;
-        }
-
-        @Override
-        public void set(@Nullable ByteBuffer value) {
-            if (value != null) {
-                output[nextIndex] = codec.decodeValue(value);
-            }
-            nextIndex++;
-        }
-    }
 
     private ValkeyBackend(ValkeyConnector connector, StoreUri.Valkey uri) {
         if (connector.isCluster() && (uri.aofDirectory() != null || uri.database() != 0)) {
@@ -78,7 +56,9 @@ final class ValkeyBackend implements StoreBackend {
             throw invalidArgument("the feature store at %s is not a cluster, expected one address", uri.addresses());
         }
         this.connector = connector;
-        readConnection = connector.openConnection(new Timeouts(Duration.ZERO, UNACKNOWLEDGED_TIMEOUT));
+        Timeouts timeouts = new Timeouts(Duration.ZERO, UNACKNOWLEDGED_TIMEOUT);
+        readConnection = connector.openConnection(timeouts);
+        hedgeConnection = connector.openConnection(timeouts);
         writer = new ValkeyWriter(connector, uri.aofDirectory());
     }
 
@@ -95,27 +75,22 @@ final class ValkeyBackend implements StoreBackend {
     @Override
     public CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids) {
         return submitRead(() -> {
-            byte[][] rows = new byte[ids.length][];
-            // In a cluster, all keys of a command must be in one hash slot.
-            int keysPerCommand = connector.isCluster() ? 1 : KEYS_PER_MGET;
-            List<AsyncCommand<byte[], byte[], ?>> commands = new ArrayList<>();
-            for (int firstIndex = 0; firstIndex < ids.length; firstIndex += keysPerCommand) {
-                CommandArgs<byte[], byte[]> keys = new CommandArgs<>(ByteArrayCodec.INSTANCE);
-                for (int index = firstIndex; index < Math.min(firstIndex + keysPerCommand, ids.length); index++) {
-                    keys.addKey(ValkeyKeys.encodeRowKey(scope, ids[index]));
-                }
-                commands.add(
-                        new AsyncCommand<>(new Command<>(CommandType.MGET, new RowsOutput(rows, firstIndex), keys)));
-            }
-            if (connector.isCluster()) {
-                // Dispatching a collection would block while a shard connects.
-                commands.forEach(readConnection.channel()::dispatch);
-            } else {
-                readConnection.channel().dispatch(commands);
-            }
-            return CompletableFuture.allOf(commands.toArray(CompletableFuture<?>[]::new))
-                    .thenApply(_ -> rows);
+            ValkeyRead read = ValkeyRead.startRead(readConnection, connector.isCluster(), scope, ids);
+            CompletableFuture<byte[] @Nullable []> result = read.getRows();
+            var _ = result.copy()
+                    .orTimeout(HEDGE_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+                    .whenComplete((_, _) -> hedgeRead(read, result));
+            return result;
         });
+    }
+
+    private void hedgeRead(ValkeyRead read, CompletableFuture<byte[] @Nullable []> result) {
+        if (!result.isDone() && hedgePermits.tryAcquire()) {
+            var _ = StoreFutures.startOperation(
+                            () -> read.repeatUnanswered(hedgeConnection).getRows())
+                    .whenComplete((_, _) -> hedgePermits.release())
+                    .thenAccept(result::complete);
+        }
     }
 
     // Lettuce's own queue limit logs a stack trace for each command that it refuses.
@@ -130,9 +105,10 @@ final class ValkeyBackend implements StoreBackend {
                 .orTimeout(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
+    // Rows that a hedge has fetched must not wait for the stalled connection after all.
     @Override
     public CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId) {
-        return submitRead(() -> readConnection
+        return submitRead(() -> hedgeConnection
                         .commands()
                         .hget(ValkeyKeys.encodeLayoutsKey(), ValkeyKeys.encodeLayoutField(layoutId)))
                 .thenApply(Optional::ofNullable);

@@ -67,6 +67,17 @@ class ValkeyStoreTest extends FeatureStoreContract {
     }
 
     @Test
+    void fetchSucceedsDespiteStalledConnection() throws IOException {
+        long revision = writeRow(1, createGroup("tags", 1));
+
+        try (StallingProxy proxy = new StallingProxy(server.getPort(), "MGET");
+                FeatureStore reader = FeatureStore.open("valkey://127.0.0.1:" + proxy.getPort())) {
+            assertThat(fetchRow(reader, 1).getRevision()).isEqualTo(revision);
+            assertThat(proxy.hasStalled()).isTrue();
+        }
+    }
+
+    @Test
     void restoredBackupRepeatsNoRevisionAndRegainsLayouts() throws IOException {
         try (ValkeyServer snapshotServer = new ValkeyServer(directory.resolve("snapshots"));
                 FeatureStore writer = FeatureStore.open(snapshotServer.getUri())) {
