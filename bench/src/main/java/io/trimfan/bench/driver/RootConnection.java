@@ -21,7 +21,6 @@ import io.trimfan.node.Role;
 import io.trimfan.node.TlsFiles;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
@@ -78,7 +77,7 @@ final class RootConnection implements AutoCloseable {
         return channel.getState(true) == ConnectivityState.READY;
     }
 
-    Executor getEventLoop() {
+    EventLoop getEventLoop() {
         return eventLoop;
     }
 
