@@ -38,7 +38,7 @@ import java.util.stream.IntStream;
 public final class ApiWarmUp {
     private static final int MAX_CALL_COUNT = 12_000;
     private static final int CALLER_COUNT = 3;
-    private static final Duration MAX_DURATION = Duration.ofSeconds(5);
+    private static final Duration MAX_DURATION = Duration.ofSeconds(10);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
     private static final int GRPC_CALLS_PER_JSON_CALL = 15;
 
@@ -99,7 +99,7 @@ public final class ApiWarmUp {
                 break;
             }
         }
-        repeatCalls(List.of(call), MAX_DURATION.dividedBy(3));
+        repeatCalls(List.of(call), MAX_DURATION.dividedBy(6));
         permits.forEach(Permit::release);
     }
 
