@@ -32,8 +32,8 @@ A packed group keeps elements of one width together, so a kernel sees a plain ma
 | ... with AVX2 only | 58 | 42 | 41 |
 
 Two guesses were wrong. Blocking lost to the naive loop, probably because every element then pays for a row lookup and its
-bounds checks. Gathers were expected to be far slower, and they tie. The swap kernel was kept because the same short loop
-also transposes presence bits and 64-bit elements.
+bounds checks. Gathers were expected to be far slower, and they tie. The swap kernel was chosen because the same short loop
+also transposes presence bits and 64-bit elements. The second version, below, replaced it.
 
 ## Nullable scalars
 
@@ -70,7 +70,7 @@ The first profile put 19% of the time in a lookup of the group by name. The caus
 the way to each row's bytes. The second change gained 25% in unpaired runs at a lower load (873 to 656). Block sizes from
 16 to 1,024 rows were within the noise.
 
-## Result
+## Result of the first version
 
 Minimum / median, from fetched rows to all 14 payloads:
 
@@ -93,6 +93,71 @@ non-nullable avoids that.
 
 `GroupWriter` packs a main-job row in 7.2 / 8.0, including the caller's loop. Validating a stored row takes 0.06.
 `ColumnBatch.wrap` takes 3.9 / 4.3 for the largest signature.
+
+## The second version
+
+A live root took 1.7 to 2.9 ms, about twice the microbenchmark. The targets were 0.6 ms for the first payload and 1.2 ms for
+all. On a busy machine the shared L3 cache keeps almost nothing: a pointer chase took 7 ns per step in 512 KiB and 130 ns in
+2 MiB. Independent random loads from 512 MiB took 13 ns each. Rows and columns together are twice the L2 cache, so the first
+version's scratch memory was evicted between its own passes.
+
+Every figure here is a paired median, with G1, 12 to 30 MB written between requests, and each payload copied three times as
+a socket would. Other jobs moved the first version's total between 1,150 and 1,920, so compare within a row only.
+
+| Change | Measure | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Tiles in L1 (`MatrixTransposer`), vector compress for sparse values, one column buffer | Transposition, two runs | 1,034, 737 | 868, 760 | yes |
+| Load the sparse values sequentially before gathering them | Transposition | 760 | 590 | yes |
+| Load the sparse output range before writing it | Total | 1,384 | 1,332 | yes |
+| The same for the fixed output | Total | 1,446 | 1,392 | yes |
+| One gather loop for many columns | Sparse columns, two runs | 415, 309 | 243, 285 | yes |
+| Scalar decoding in steps of 6 bits, not 8 | Transposition | 942 | 862 | yes |
+| Vector compress instead of scalar decoding, 95% null | Transposition | 862 | 865 | no |
+| ... 10% null | Transposition | 3,197 | 1,644 | yes, chosen per column |
+| A word store for a column of up to 8 bytes | User columns | 43 | 34 | yes |
+| Presence as int lanes, tested inside the compress loop | Transposition | 762 | 773 | no |
+| Two swap rounds per pass, with vector loads of rows | Fixed sections | 209 | 186 | no: a second kernel for 2% |
+| One tile at a time, not a strip of six | Fixed sections | 214 | 265 | no |
+| Vector loads of rows instead of `arraycopy` | Fixed sections | 209 | 214 | no |
+| Count a row's sparse values with vectors | Loading sparse rows | 84 | 70 | no: a kernel for 1% |
+| No prefetch of rows | Transposition | 659 | 759 | no |
+| Prefetch one line of 64 rows at a time; or every other line | Transposition | 773 | 938; 1,052 | no |
+| Vector copies into the payload, up to 256 bytes; or of any size | Payloads | 414 | 418; 532 | no |
+| Concatenate presence bits with vector shifts | Payloads | 636 | 624 | no |
+| Prefetch the start of each column before writing a payload | Payloads | 597 | 602 | no |
+| ... with the caches emptied before every payload | Payloads | 1,507 | 1,337 | no |
+
+Three small changes were not timed alone: a repeated `project` call returns the same projection, a group is looked up once
+for a run of rows of one shape, and the untrimmed size is sampled from 32 rows (0.2% of the profile).
+
+Vector compress for every column was tried first. It made the total 6% slower than the first version with AVX2, and its
+fallback for 128-bit vectors 50% slower. The guess that vectors would speed up the payloads was wrong: their 3.5 MB wait for
+memory. Transposing only the first signature's columns was not built. A random 8% of the features touches nearly every cache
+line of a row, so the rows would be read twice.
+
+From fetched rows to all 14 payloads:
+
+| Case | First version | Second version |
+| --- | --- | --- |
+| Main job, two runs | 1,803, 1,839 | 1,413, 1,518 |
+| ... until the first payload | 1,098, 1,108 | 890, 943 |
+| Main job, AVX2 only | 1,846 | 1,642 |
+| Main job, 128-bit vectors | 2,036 | 2,004 |
+| 1,000 features, 10% null | 6,761 | 2,509 |
+| 10, 100 and 4,000 candidates, with compress for every column | 310, 304, 4,577 | 195, 234, 3,836 |
+
+**Both targets are still missed.** Medians in ms from a live root with 14 leaves, all on the same four vCPUs, so leaves also
+preempt the root. Projection includes allocating the payloads and computing their checksums. The second version's builds had
+unrelated changes too.
+
+| Requests per second | Stage | First version | Second version |
+| --- | --- | --- | --- |
+| 50 | First send | 1.35 | 0.99 |
+| | Projection | 2.21 | 1.81 |
+| 100 | First send | 1.53 | 1.36, 1.14, 1.22, 1.21 |
+| | Projection | 2.86 | 2.57, 2.06, 2.17, 2.14 |
+
+In the live profile, copying columns into payloads is now 36% of the projection, and prefetching 14%.
 
 ## Other decisions
 

@@ -35,7 +35,40 @@ First-touch page faults, the other suspect, were 1 to 3%.
 
 Plain frames cost 0.31 ms in that cluster, at 6.4 / 20 ms, and as much C2 time. The load from other jobs varied between these
 runs, and the plain one had a newer root cache.
-A leaf cannot know whether a root will use reuse, so leaves that never see it also pay for its warm-up.
+
+## Compilation after readiness
+
+The full job still completed only 99.59%, with C2 busy in 80 leaves. `-XX:+LogCompilation` on 4 leaves at 150 requests per
+second showed three causes:
+
+- The warm-up decoded 1,000 payloads, so methods that run once per frame stayed below C2's threshold of 5,000 calls.
+- Its buffers had stopped growing before profiling began. The first real frame grew them, which deoptimized the loops.
+- After 20 s, a query hash collided with a cached row. Leaves of all partitions get the same query, so they deoptimized the
+  lookup, the decoder and the session in the same instant. The first dropped insertion, when the caches filled, did the same.
+
+The warm-up now decodes 9,600 payloads without a socket, in 24 rounds with a new cache and decoder each. Its requests include
+a collision and a fully referenced cache. One run each, on a machine that was busier during the first:
+
+| | Before | After |
+| --- | --- | --- |
+| C2 compilations in one leaf during traffic, and their elapsed time | 179, 3.7 s | 96, 1.1 s |
+| C2 in four leaves during the first 15 s | 0.35 cores | 0.19 cores |
+
+Three alternating runs of `microbench/row-reuse/run-workload` on loopback, measured from second 25 to second 45:
+
+| | Commit 25a080f | Commit 73292d6 |
+| --- | --- | --- |
+| Leaf CPU per frame, ms | 1.08, 0.96, 1.10 | 0.86, 1.02, 0.88 |
+| p99.9, ms | 73, 29, 43 | 26, 34, 31 |
+
+**Skipping the warm-up.** A leaf cannot know what its roots will do, so it takes their `--row-reuse` setting. Skipping it for
+every leaf on loopback had been wrong for `--row-reuse on`. Simply leaving the step out was wrong too: it also warmed the
+socket path, and on a busy machine the later warm-up, which has time limits, did not make up for it. Such leaves now exchange plain frames instead.
+Leaf CPU per plain request, with 14 leaves on four cores:
+
+| Warm-up at start-up | Reuse | None | Plain frames |
+| --- | --- | --- | --- |
+| ms | 5.5 | 9.0, 8.0 | 4.8 |
 
 ## Kernel changes
 
@@ -54,17 +87,32 @@ Paired medians in µs, from builds called alternately in one JVM. Compare within
 | Prefetch 16 or 1,024 entries at a time | Leaf | 393 | 404, 403 | no |
 | Prefetch three lines per iteration | Leaf | 393 | 378 | no |
 
-Transposition in a live root stays above 1 ms, against a budget of 0.4. Removing the leaf's copies was not tried: cache to
-batch and matrix to payload together take 35 µs of a frame's 580 in the profile.
+row-layout-and-transposition.md continues with the root. A second round on the leaf, with Zipf traffic and 30 MB written between
+calls, gained nothing measurable:
+
+| Change | Measure | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| The root's new transposition kernels | Query and decoding | 422 | 418 | yes, they are shared |
+| Pass cached rows through one buffer of 64 rows | The same; models that read 23% and 35% | 418, 600 | 423, 578 | yes |
+| Prefetch only each entry's first line | The same | 413 | 435 | no |
+| Then exactly the entry's other lines | The same | 413 | 420 | no |
+| Seven loads per entry and iteration | The same, two runs | 515, 409 | 542, 427 | no |
+| ... after a pass over the first lines | The same | 515, 409 | 505, 404 | no |
+| Two lines per iteration | The same | 515, 409 | 526, 412 | no |
+
+The small buffer stays because it saves 250 KB of cold memory per frame: in a live leaf, copying rows into tiles fell from 8.8%
+to 2.2% of the profile. What remains is spread evenly. Of 413 µs, the query took 36, the payload's index lookups 28, loading
+and copying entries 114, insertion and validation 25, transposition 155, and writing the payload 26.
 
 ## Design A against design B
 
 - **A** skips the query. The root records which rows each leaf has scored for it, and expires a row once it has sent that
-  leaf its share of the leaf's cache. `microbench/row-reuse/design-a.patch` implements it on commit 42b6771. The dictionary
-  is per root, not per connection, so that lanes do not divide the memory. It is a prototype, with one lock and a fixed size.
+  leaf its share of the leaf's cache. `microbench/row-reuse/design-a.patch` implements it, and `build-designs` beside it
+  builds both designs from one pinned commit. The dictionary is per root, not per connection, so that lanes do not divide
+  the memory. It is a prototype, with one lock and a fixed size.
 - **B** asks the leaf first, and is what trimfan runs.
 
-`microbench/row-reuse/run-workload` ran 2 roots and 4 leaves on six cores, with 250,000 candidates at 120 requests per
+An earlier `microbench/row-reuse/workload.json` had 2 roots and 4 leaves on six cores, with 250,000 candidates at 120 requests per
 second, for 13 s after a warm-up of 12 s. The limited link carries 600 Mbit/s of the required 1,030, and delays each answer by
 1 to 2 ms. Cells list three alternating runs of commit f9c64e1.
 
@@ -93,7 +141,21 @@ of the slab for each payload, which took 40% of a lane's time. After the fix, in
 | Limited | A | 0.185 | 6.6 | 4.0 | 7.1 | 20 | 100 |
 | | B | 0.157 | 6.4 | 4.3 | 10.7 | 45 | 100 |
 
-**B stays,** although A's median is 1 to 4 ms lower. A sends 17% more, because each root sends every row and revision itself,
+On separate machines, the main job ran with 4 roots, each with a link limited to 1 Gbit/s, and 80 leaves on 40 virtual
+machines. The round trip was 2 ms or more, and the deadline 500 ms. One run each:
+
+| | Plain | A | B |
+| --- | --- | --- | --- |
+| Most complete responses per second | 48 | 75 | 225 |
+| Sent / required, from cold caches | 1.0 | 0.51 over 6,200 requests | 0.27 over 14,000 requests |
+| Sent / required, warm | 1.0 | not measured | 0.20 |
+| Incomplete at 120 requests per second | | 587 of 1,472 | 0 of 1,445 |
+| CPU per request, root and leaves, with idle work | 36 and 43 ms | 29 and 49 ms | 12 and 42 ms |
+
+This overstates B's lead. A ran on commit 25a080f with a share of 48 MiB and a warm-up of 8 s. B ran on 65df114, which has better
+admission control on a saturated link, and its caches had seen 26,000 requests.
+
+**B stays,** although on one machine A's median is 1 to 4 ms lower. A sends 17% more, because each root sends every row and revision itself,
 and that grows with the number of roots: 0.67x against 0.28x in the simulation of 150. A would suit a few roots on a link
 with a long delay.
 

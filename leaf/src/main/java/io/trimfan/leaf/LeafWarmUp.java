@@ -96,7 +96,7 @@ final class LeafWarmUp implements LinkListener {
         new LeafWarmUp(MINIMAL_MODEL, union, frames).sendFrames(START_UP_FRAME_COUNT);
     }
 
-    /** Replaces {@link #warmUpRowReuse}. Without either, {@link #warmUpScoring} times out on a busy machine. */
+    /** Replaces {@link #warmUpRowReuse}. On a busy machine, {@link #warmUpScoring} alone is too short. */
     static void warmUpTransport() {
         new LeafWarmUp(MINIMAL_MODEL, SIGNATURE, List.of(generateRequest(SIGNATURE, 100, 0)))
                 .sendFrames(START_UP_FRAME_COUNT);
