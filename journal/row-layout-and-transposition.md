@@ -127,6 +127,10 @@ a socket would. Other jobs moved the first version's total between 1,150 and 1,9
 | Prefetch the start of each column before writing a payload | Payloads | 597 | 602 | no |
 | ... with the caches emptied before every payload | Payloads | 1,507 | 1,337 | no |
 
+With everything in cache, tiles lose to `WordMatrix`: 75, 52 and 47 against 50, 36 and 36 in one short run of
+`DenseKernelBenchmark`. They were not timed alone with cold caches. In one live profile each, the word matrix took 20% of
+2.86 ms, and tiles 13% of 2.57 ms, without the prefetch of their output.
+
 Three small changes were not timed alone: a repeated `project` call returns the same projection, a group is looked up once
 for a run of rows of one shape, and the untrimmed size is sampled from 32 rows (0.2% of the profile).
 
