@@ -59,7 +59,7 @@ It never decodes a column.
 My roofline was about 25 µs: 54,000 cycles of vector and `pdep` work, and 29,000 for one mispredicted branch per visited
 node. The minimum is 42 µs with payload validation, and no method has more than a fifth of it. The rest is bounds checks and
 calls around kernels that run for only tens of cycles. In a real leaf at a load average near 100, `perf` attributed about
-165 µs per frame to validation and scoring, before the prefetch.
+165 µs per frame to validation and scoring, before the prefetch. [cold-scoring.md](cold-scoring.md) continues from there.
 
 ## Wrong guesses
 
