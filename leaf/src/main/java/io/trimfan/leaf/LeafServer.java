@@ -12,6 +12,7 @@ import io.trimfan.node.NodeOptions;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.DesiredState;
+import io.trimfan.transport.SignatureCodec;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
 import java.time.Duration;
@@ -118,6 +119,7 @@ public final class LeafServer implements AutoCloseable {
                 () -> {
                     LoadedModel model =
                             LoadedModel.importArtifact(registry.fetchArtifact(name.model(), name.version()));
+                    SignatureCodec.encodeSignature(model.getSignature());
                     if (node.warmUp()) {
                         warmUpModel(model);
                     }
