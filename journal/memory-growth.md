@@ -32,8 +32,8 @@ with row reuse, and 0.16 MB without.
 The heap still steps up, because a collection shrinks it only when over 70% is free. That bounds it at about 3.3 times the
 live data. The pause was not measured with large models, and grows with the live data.
 
-`AlwaysPreTouch` makes the initial 64 MB resident from the start. That is part of why the soak's figures are flat: its 45
-versions per model do not fill the initial old generation, so no leaf needs a collection.
+`AlwaysPreTouch` makes the initial 64 MB resident from the start. That is part of why the soak's figures are flat. In its
+30 minutes only two of the 12 leaves outgrew that size, and their collections took 57 and 81 ms.
 
 ## The slow rollback
 
