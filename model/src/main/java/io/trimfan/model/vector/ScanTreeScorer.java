@@ -114,7 +114,7 @@ final class ScanTreeScorer extends TreeScorer {
     private void splitRowSets() {
         for (int index = 0; index < visitCount; index++) {
             SplitVisit visit = visits[index];
-            int matchSet = rowSets.getNextSet();
+            int matchSet = rowSets.getSpareSet();
             int nonEmptySets = rowSets.splitSet(visit.rowSet, visit.matches, visit.firstMatchBit);
             lists.addNode(nodes.getChild(visit.node, 0), visit.rowSet, nonEmptySets & 1);
             lists.addNode(nodes.getChild(visit.node, 1), matchSet, nonEmptySets >> 1);

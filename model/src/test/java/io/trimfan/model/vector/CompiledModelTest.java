@@ -34,11 +34,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.lifecycle.BeforeContainer;
 
@@ -152,6 +154,26 @@ class CompiledModelTest implements FeatureProviders {
         assertRandomModelsEqualReference(signature, inputs, seed);
     }
 
+    @Property(tries = 8, seed = "6", shrinking = ShrinkingMode.OFF)
+    void scoresOfDeepUnbalancedTreesEqualReference(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Signature signature = Signature.of(IntStream.range(0, 24)
+                .mapToObj(index -> Feature.of("f" + index, index == 0 ? Scope.USER : Scope.CANDIDATE, ValueType.FLOAT32)
+                        .asNullable())
+                .toList());
+        RandomValues values = new RandomValues(seed, random.nextBoolean() ? 0 : 0.2);
+        List<Input> inputs = IntStream.of(RowSets.MAX_ROW_COUNT, 1, random.nextInt(2, 1024), random.nextInt(1025, 2100))
+                .mapToObj(rowCount -> Input.of(signature, values.generateRows(signature, rowCount)))
+                .toList();
+        TreeEnsemble ensemble = new RandomModels(signature, inputs.getFirst().rows(), seed)
+                .generateEnsembleWithLeafCounts(random.nextInt(1025, 4000), 3, 20_000, RowSets.MAX_ROW_COUNT);
+
+        assertEqualsReference(ensemble, CompiledModel.compile(ensemble), inputs);
+        for (TreeAlgorithm algorithm : TreeAlgorithm.values()) {
+            assertEqualsReference(ensemble, CompiledModel.compile(ensemble, algorithm), inputs);
+        }
+    }
+
     @Property(seed = "4")
     void bucketIndexEqualsFloorMod(@ForAll long id, @ForAll @IntRange(min = 1, max = 5000) int bucketCount) {
         float[] weights = new float[bucketCount];
@@ -186,6 +208,18 @@ class CompiledModelTest implements FeatureProviders {
             assertEqualsReference(
                     ensemble, CompiledModel.compile(ensemble, algorithm), List.of(Input.of(HALF_SIGNATURE, rows)));
         }
+    }
+
+    @Example
+    void scansTreeWhoseSplitsMoveAllRowsOfASet() {
+        // After 10 levels every row has its own set, so the pool is full for the last 2 levels.
+        TreeEnsemble ensemble = createEnsemble(List.of(createSearchTree(-2048, 2048)));
+        List<Map<String, FeatureValue>> rows = IntStream.range(0, RowSets.MAX_ROW_COUNT)
+                .mapToObj(row -> Map.of(HALF.name(), FeatureValue.ofLongs(HALF, 4L * row + row % 4 - 2048)))
+                .toList();
+
+        assertEqualsReference(
+                ensemble, CompiledModel.compile(ensemble, TreeAlgorithm.SCAN), List.of(Input.of(HALF_SIGNATURE, rows)));
     }
 
     @Example

@@ -15,6 +15,7 @@ import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeInput;
 import io.trimfan.model.tree.TreeNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -63,6 +64,13 @@ final class RandomModels {
                 .limit(random.nextInt(12))
                 .toList();
         return new TreeEnsemble(signature, precision, inputs, generateScore(), trees, generateLink());
+    }
+
+    TreeEnsemble generateEnsembleWithLeafCounts(int... leafCounts) {
+        List<TreeNode> trees = Arrays.stream(leafCounts)
+                .mapToObj(leafCount -> generateNode(leafCount, false))
+                .toList();
+        return new TreeEnsemble(signature, precision, inputs, generateScore(), trees, Link.IDENTITY);
     }
 
     // Weights are scaled to the type's range, so that no term hides an error in the others.
