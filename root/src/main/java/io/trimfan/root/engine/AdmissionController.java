@@ -30,6 +30,11 @@ final class AdmissionController {
     /** Otherwise one stalled upload could fill a low cost limit, which only new responses can raise. */
     private static final long MAX_ADMISSION_GAP_NANOS = SECONDS.toNanos(1);
 
+    /** Slightly above capacity, a random lull ends the overload, and detecting it anew would take 200 ms of late requests. */
+    private static final long RECOVERY_NANOS = SECONDS.toNanos(3);
+
+    private static final double RECOVERY_LIMIT_FACTOR = 2;
+
     private final LongSupplier clock;
 
     @GuardedBy("this")
@@ -47,6 +52,9 @@ final class AdmissionController {
     @GuardedBy("this")
     private long lastAdmissionNanos;
 
+    @GuardedBy("this")
+    private long lastRefusalNanos;
+
     /** The presumed cost of a request whose body has not been read. */
     @GuardedBy("this")
     private double meanCost = FRAME_COST;
@@ -55,12 +63,13 @@ final class AdmissionController {
         this.clock = clock;
         detector = new OverloadDetector(frameTotals, clock.getAsLong());
         costLimit = new CostLimit(frameTotals);
+        lastRefusalNanos = clock.getAsLong() - RECOVERY_NANOS;
     }
 
     synchronized @Nullable RequestPermit tryAdmit() {
         long nowNanos = clock.getAsLong();
-        boolean costLimited = detector.isOverloaded() && nowNanos - lastAdmissionNanos < MAX_ADMISSION_GAP_NANOS;
-        if (activeCount == MAX_LIMIT || (costLimited && activeCost >= costLimit.getLimit())) {
+        if (activeCount == MAX_LIMIT || activeCost >= getMaxCost(nowNanos)) {
+            lastRefusalNanos = nowNanos;
             detector.recordRefusal();
             return null;
         }
@@ -86,6 +95,19 @@ final class AdmissionController {
         return detector.isOverloaded()
                 ? (int) Math.min(MAX_LIMIT, Math.ceil(costLimit.getLimit() / meanCost))
                 : MAX_LIMIT;
+    }
+
+    @GuardedBy("this")
+    private double getMaxCost(long nowNanos) {
+        if (nowNanos - lastAdmissionNanos >= MAX_ADMISSION_GAP_NANOS) {
+            return Double.POSITIVE_INFINITY;
+        }
+        if (detector.isOverloaded()) {
+            return costLimit.getLimit();
+        }
+        return nowNanos - lastRefusalNanos < RECOVERY_NANOS
+                ? RECOVERY_LIMIT_FACTOR * costLimit.getLimit()
+                : Double.POSITIVE_INFINITY;
     }
 
     /** One request's share of both limits. The controller's lock guards its mutable fields. */

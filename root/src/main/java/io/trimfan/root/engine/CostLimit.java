@@ -15,6 +15,7 @@ final class CostLimit {
     /** The share of an idle root's spare time that queues may take. The response waits for the same link afterwards. */
     private static final double QUEUE_SHARE = 0.3;
 
+    private static final double BACKLOG_DRAIN_RATIO = 1.5;
     private static final double MAX_GAIN = 0.25;
     private static final double MAX_GROWTH_FACTOR = 4;
     private static final double IDLE_LATENCY_GAIN = 0.125;
@@ -81,6 +82,6 @@ final class CostLimit {
         FrameCounters.Totals totals = frameTotals.get();
         FrameCounters.Totals frames = totals.subtractTotals(lastIdleTotals);
         lastIdleTotals = totals;
-        return 2 * frames.answeredBytes() > 3 * frames.sentBytes();
+        return frames.answeredBytes() > BACKLOG_DRAIN_RATIO * frames.sentBytes();
     }
 }

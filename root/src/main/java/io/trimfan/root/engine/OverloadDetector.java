@@ -23,6 +23,7 @@ final class OverloadDetector {
     /** Fewer requests do not distinguish overload from a brief network fault, and leave only a small backlog. */
     private static final int OVERLOAD_SAMPLE_COUNT = 48;
 
+    private static final double MAX_LATE_SHARE = 0.25;
     private static final double BACKLOG_GROWTH_RATIO = 1.05;
 
     // In the units of overloadScore.
@@ -58,7 +59,7 @@ final class OverloadDetector {
 
     /** Records a request that found {@code usedFraction} of the limit in use. */
     void recordAdmission(double usedFraction) {
-        double unusedFraction = 1 - usedFraction;
+        double unusedFraction = Math.max(0, 1 - usedFraction);
         overloadScore = Math.max(0, overloadScore - unusedFraction * unusedFraction);
     }
 
@@ -86,8 +87,8 @@ final class OverloadDetector {
     private boolean isWindowLate(FrameCounters.Totals frames) {
         // With fair queuing, a saturated link delays only the largest frames. Unlike a paused partition's they are
         // answered, and unlike a resumed partition's their backlog grows.
-        boolean saturated = 4 * frames.overdueBytes() > frames.answeredBytes()
+        boolean saturated = frames.overdueBytes() > MAX_LATE_SHARE * frames.answeredBytes()
                 && frames.sentBytes() > BACKLOG_GROWTH_RATIO * frames.answeredBytes();
-        return 4 * (saturated ? lateResponseCount : lateMedianCount) > sampleCount;
+        return (saturated ? lateResponseCount : lateMedianCount) > MAX_LATE_SHARE * sampleCount;
     }
 }

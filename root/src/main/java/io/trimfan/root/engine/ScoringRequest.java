@@ -38,7 +38,6 @@ final class ScoringRequest implements FanOut.Listener {
     private long requestId;
     private long failedFetchNanos;
     private int restartCount;
-    private boolean majorityAnswered;
 
     ScoringRequest(EngineContext context, Lane lane, ScoreQuery query, RequestPermit permit) {
         this.context = context;
@@ -118,18 +117,27 @@ final class ScoringRequest implements FanOut.Listener {
 
     @Override
     public void onMajorityAnswered() {
-        if (!majorityAnswered) {
-            majorityAnswered = true;
-            permit.recordMedianLatency(getNanoTime() - permit.getAdmissionNanos() - failedFetchNanos, timeoutNanos);
-        }
+        permit.recordMedianLatency(discountFailedFetch(getNanoTime() - permit.getAdmissionNanos()), timeoutNanos);
     }
 
     @Override
     public void onResult(ScoreResult scoreResult) {
         long latencyNanos = getNanoTime() - permit.getAdmissionNanos();
-        permit.recordResponseLatency(latencyNanos - failedFetchNanos, timeoutNanos);
+        permit.recordResponseLatency(discountFailedFetch(latencyNanos), timeoutNanos);
         context.metrics().recordResponse(scoreResult, latencyNanos, latencyNanos > timeoutNanos);
         result.complete(scoreResult);
+    }
+
+    /**
+     * A failed store is not overload, so admission sees only how much of the remaining time the request took. If it took
+     * all of it, the fetch has probably failed because the root is short of CPU.
+     */
+    private long discountFailedFetch(long latencyNanos) {
+        long budgetNanos = responseDueNanos - permit.getAdmissionNanos();
+        return failedFetchNanos >= budgetNanos
+                ? latencyNanos
+                : Math.round(
+                        (double) (latencyNanos - failedFetchNanos) * budgetNanos / (budgetNanos - failedFetchNanos));
     }
 
     /** Runs {@code step} on the lane, once: when {@code future} is done, or after {@code maxWaitNanos}. */

@@ -38,6 +38,25 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void lullDoesNotLiftTheLimitAtOnce() {
+        offerLoad(2000, 1000);
+        offerLoad(300, 300);
+        assertThat(controller.isOverloaded()).isFalse();
+
+        assertThat(offerLoad(2000, 500).timelyCount).isGreaterThan(450);
+    }
+
+    @Test
+    void admissionAboveTheLimitDoesNotEndOverload() {
+        recordLatencies(100, TIMEOUT_NANOS);
+        assertThat(controller.tryAdmit()).isNotNull();
+        nowNanos += SECONDS.toNanos(1);
+        assertThat(controller.tryAdmit()).isNotNull();
+
+        assertThat(controller.isOverloaded()).isTrue();
+    }
+
+    @Test
     void limitFallsToOneRequestOnSlowLinkAndRecovers() {
         recordLatencies(100, TIMEOUT_NANOS);
         assertThat(controller.getLimit()).isEqualTo(1);

@@ -58,7 +58,7 @@ public final class NettyConnector implements Connector {
         return bootstrap.config().group();
     }
 
-    /** {@code listener} hears of a failure to connect. The link's events go to what {@code decorator} returns. */
+    /** {@code listener} is notified of a failure to connect. The link's events go to what {@code decorator} returns. */
     void connectChannel(String address, LinkListener listener, Function<Channel, LinkListener> decorator) {
         // Name resolution blocks, so it stays off the event loop.
         Thread.startVirtualThread(() -> {
