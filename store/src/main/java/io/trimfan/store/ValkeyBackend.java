@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ValkeyBackend implements StoreBackend {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+    /** Longer than READ_TIMEOUT, so that a reconnection does not fail a read that is merely slow. */
+    private static final Duration RESPONSE_TIMEOUT = READ_TIMEOUT.plusSeconds(1);
+
     private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(1);
 
     /** Reads that the server has not answered, timed out or not. */
@@ -42,9 +46,15 @@ final class ValkeyBackend implements StoreBackend {
     private final ValkeyConnector connector;
     private final Connection readConnection;
     private final Connection hedgeConnection;
-    private final Semaphore hedgePermits = new Semaphore(MAX_PENDING_HEDGES);
+    private final Semaphore rowHedgePermits = new Semaphore(MAX_PENDING_HEDGES);
+    /** Separate from rowHedgePermits, because every fetch that needs a layout waits for the same read. */
+    private final Semaphore layoutHedgePermits = new Semaphore(MAX_PENDING_HEDGES);
+
     private final Semaphore readPermits = new Semaphore(MAX_PENDING_READS);
     private final ValkeyWriter writer;
+
+    /** The first attempt of a read, on readConnection, and the function that repeats it on another connection. */
+    private record Attempt<T>(CompletableFuture<T> response, Function<Connection, CompletableFuture<T>> repetition) {}
 
     private ValkeyBackend(ValkeyConnector connector, StoreUri.Valkey uri) {
         if (connector.isCluster() && (uri.aofDirectory() != null || uri.database() != 0)) {
@@ -57,8 +67,8 @@ final class ValkeyBackend implements StoreBackend {
         }
         this.connector = connector;
         Timeouts timeouts = new Timeouts(Duration.ZERO, UNACKNOWLEDGED_TIMEOUT);
-        readConnection = connector.openConnection(timeouts);
-        hedgeConnection = connector.openConnection(timeouts);
+        readConnection = connector.openConnection(timeouts, RESPONSE_TIMEOUT);
+        hedgeConnection = connector.openConnection(timeouts, RESPONSE_TIMEOUT);
         writer = new ValkeyWriter(connector, uri.aofDirectory());
     }
 
@@ -74,22 +84,43 @@ final class ValkeyBackend implements StoreBackend {
 
     @Override
     public CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids) {
-        return submitRead(() -> {
+        return submitHedgedRead(rowHedgePermits, () -> {
             ValkeyRead read = ValkeyRead.startRead(readConnection, connector.isCluster(), scope, ids);
-            CompletableFuture<byte[] @Nullable []> result = read.getRows();
-            var _ = result.copy()
-                    .orTimeout(HEDGE_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-                    .whenComplete((_, _) -> hedgeRead(read, result));
-            return result;
+            return new Attempt<byte[] @Nullable []>(
+                    read.getRows(),
+                    connection -> read.repeatUnanswered(connection).getRows());
         });
     }
 
-    private void hedgeRead(ValkeyRead read, CompletableFuture<byte[] @Nullable []> result) {
-        if (!result.isDone() && hedgePermits.tryAcquire()) {
-            var _ = StoreFutures.startOperation(
-                            () -> read.repeatUnanswered(hedgeConnection).getRows())
+    @Override
+    public CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId) {
+        Function<Connection, CompletableFuture<Optional<byte[]>>> read = connection -> connection
+                .commands()
+                .hget(ValkeyKeys.encodeLayoutsKey(), ValkeyKeys.encodeLayoutField(layoutId))
+                .toCompletableFuture()
+                .thenApply(Optional::ofNullable);
+        return submitHedgedRead(layoutHedgePermits, () -> new Attempt<>(read.apply(readConnection), read));
+    }
+
+    /** The first attempt holds its read permit even after a hedge has succeeded, because its commands are still queued. */
+    private <T> CompletableFuture<T> submitHedgedRead(Semaphore hedgePermits, Supplier<Attempt<T>> read) {
+        CompletableFuture<T> hedgeResponse = new CompletableFuture<>();
+        CompletableFuture<T> firstResponse = submitRead(() -> {
+            Attempt<T> attempt = read.get();
+            var _ = attempt.response()
+                    .copy()
+                    .orTimeout(HEDGE_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+                    .whenComplete((_, _) -> hedgeRead(attempt, hedgePermits, hedgeResponse));
+            return attempt.response();
+        });
+        return firstResponse.applyToEither(hedgeResponse, Function.identity());
+    }
+
+    private <T> void hedgeRead(Attempt<T> attempt, Semaphore hedgePermits, CompletableFuture<T> hedgeResponse) {
+        if (!attempt.response().isDone() && hedgePermits.tryAcquire()) {
+            var _ = StoreFutures.startOperation(() -> attempt.repetition().apply(hedgeConnection))
                     .whenComplete((_, _) -> hedgePermits.release())
-                    .thenAccept(result::complete);
+                    .thenAccept(hedgeResponse::complete);
         }
     }
 
@@ -103,15 +134,6 @@ final class ValkeyBackend implements StoreBackend {
                 .whenComplete((_, _) -> readPermits.release())
                 .copy() // A stage that has timed out skips its own action.
                 .orTimeout(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    }
-
-    // Rows that a hedge has fetched must not wait for the stalled connection after all.
-    @Override
-    public CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId) {
-        return submitRead(() -> hedgeConnection
-                        .commands()
-                        .hget(ValkeyKeys.encodeLayoutsKey(), ValkeyKeys.encodeLayoutField(layoutId)))
-                .thenApply(Optional::ofNullable);
     }
 
     // SCAN visits keys in hash order, so its first keys are a uniform sample.

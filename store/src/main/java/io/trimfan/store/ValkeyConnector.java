@@ -60,6 +60,7 @@ final class ValkeyConnector implements AutoCloseable {
     private final List<RedisURI> seedUris;
     private final SslOptions sslOptions;
     private final ClientResources resources;
+    private final List<ClientResources> derivedResources = new ArrayList<>();
     private final List<AbstractRedisClient> clients = new ArrayList<>();
     private final List<StatefulConnection<?, ?>> clusterConnections = new ArrayList<>();
     private final boolean cluster;
@@ -95,15 +96,35 @@ final class ValkeyConnector implements AutoCloseable {
     }
 
     Connection openConnection(Timeouts timeouts) {
+        return connectClient(resources, timeouts);
+    }
+
+    /** Opens a connection that also reconnects when pending commands get no response for {@code responseTimeout}. */
+    Connection openConnection(Timeouts timeouts, Duration responseTimeout) {
+        ClientResources clientResources = resources
+                .mutate()
+                .nettyCustomizer(new NettyCustomizer() {
+                    @Override
+                    public void afterChannelInitialized(Channel channel) {
+                        resources.nettyCustomizer().afterChannelInitialized(channel);
+                        channel.pipeline().addFirst(new ResponseTimeoutHandler(responseTimeout));
+                    }
+                })
+                .build();
+        derivedResources.add(clientResources);
+        return connectClient(clientResources, timeouts);
+    }
+
+    private Connection connectClient(ClientResources clientResources, Timeouts timeouts) {
         if (!cluster) {
-            RedisClient client = RedisClient.create(resources, seedUris.getFirst());
+            RedisClient client = RedisClient.create(clientResources, seedUris.getFirst());
             clients.add(client);
             client.setOptions(createClientOptions(timeouts));
 
             var connection = client.connect(ByteArrayCodec.INSTANCE);
             return new Connection(connection, connection.async());
         }
-        RedisClusterClient client = RedisClusterClient.create(resources, seedUris);
+        RedisClusterClient client = RedisClusterClient.create(clientResources, seedUris);
         clients.add(client);
         ClusterClientOptions.Builder options = ClusterClientOptions.builder()
                 .topologyRefreshOptions(ClusterTopologyRefreshOptions.builder()
@@ -223,5 +244,9 @@ final class ValkeyConnector implements AutoCloseable {
         resources
                 .shutdown(0, CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .awaitUninterruptibly(HANDSHAKE_TIMEOUT.toMillis());
+        // They share the threads that have just stopped, but Lettuce logs a warning unless each is shut down.
+        for (ClientResources derived : derivedResources) {
+            var _ = derived.shutdown();
+        }
     }
 }

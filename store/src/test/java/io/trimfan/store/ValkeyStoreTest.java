@@ -38,6 +38,12 @@ class ValkeyStoreTest extends FeatureStoreContract {
         return await().atMost(ValkeyServer.TIMEOUT).ignoreExceptions().until(() -> fetchRow(id), Objects::nonNull);
     }
 
+    private static List<CompletableFuture<Row[]>> startFetches(FeatureStore reader, int fetchCount) {
+        return Stream.generate(() -> reader.fetchRows(CANDIDATE, new long[] {2}))
+                .limit(fetchCount)
+                .toList();
+    }
+
     @Test
     void outageFailsOperationsAndLosesNoAcknowledgedWrite() throws IOException {
         long revision = writeRow(1, createGroup("tags", 1));
@@ -56,9 +62,7 @@ class ValkeyStoreTest extends FeatureStoreContract {
         long revision = writeRow(1, createGroup("tags", 1));
 
         server.sendSignal("STOP");
-        List<CompletableFuture<Row[]>> fetches = Stream.generate(() -> store.fetchRows(CANDIDATE, new long[] {2}))
-                .limit(3000)
-                .toList();
+        List<CompletableFuture<Row[]>> fetches = startFetches(store, 3000);
         assertFailure(fetches.getLast(), Code.UNAVAILABLE, "has not answered 1024 reads");
         assertFailure(fetches.get(1023), Code.UNAVAILABLE, "Timeout");
         server.sendSignal("CONT");
@@ -71,6 +75,34 @@ class ValkeyStoreTest extends FeatureStoreContract {
         long revision = writeRow(1, createGroup("tags", 1));
 
         try (StallingProxy proxy = new StallingProxy(server.getPort(), "MGET");
+                FeatureStore reader = FeatureStore.open("valkey://127.0.0.1:" + proxy.getPort())) {
+            assertThat(fetchRow(reader, 1).getRevision()).isEqualTo(revision);
+            assertThat(proxy.hasStalled()).isTrue();
+        }
+    }
+
+    @Test
+    void hedgedFetchesAreBoundedUntilStalledConnectionReconnects() throws IOException {
+        long revision = writeRow(1, createGroup("tags", 1));
+
+        try (StallingProxy proxy = new StallingProxy(server.getPort(), "MGET");
+                FeatureStore reader = FeatureStore.open("valkey://127.0.0.1:" + proxy.getPort())) {
+            // The hedge succeeds, and the first attempt still counts as one of the 1,024 pending reads.
+            assertThat(fetchRow(reader, 2)).isNull();
+            assertFailure(startFetches(reader, 1024).getLast(), Code.UNAVAILABLE, "has not answered 1024 reads");
+
+            await().atMost(ValkeyServer.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> startFetches(reader, 1024).forEach(StoreFutures::awaitResult));
+            assertThat(fetchRow(reader, 1).getRevision()).isEqualTo(revision);
+        }
+    }
+
+    @Test
+    void layoutFetchIsHedged() throws IOException {
+        long revision = writeRow(1, createGroup("tags", 1));
+
+        try (StallingProxy proxy = new StallingProxy(server.getPort(), "HGET");
                 FeatureStore reader = FeatureStore.open("valkey://127.0.0.1:" + proxy.getPort())) {
             assertThat(fetchRow(reader, 1).getRevision()).isEqualTo(revision);
             assertThat(proxy.hasStalled()).isTrue();
