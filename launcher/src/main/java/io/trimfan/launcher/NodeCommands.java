@@ -62,9 +62,17 @@ final class NodeCommands {
         int threadCount = Math.clamp(CORE_COUNT / (spec.partitionCount() * spec.replicaCount()), 1, MAX_LEAF_THREADS);
         Arguments arguments = createServerArguments(leaf, threadCount)
                 .add("--partition", leaf.partition())
-                .add("--admin-port", leaf.adminAddress().getPort());
+                .add("--admin-port", leaf.adminAddress().getPort())
+                .addAll(getRootRowReuseArguments());
         // Otherwise each leaf sizes its compiler threads, thread pools and buffer arenas for the whole machine.
         return createJavaCommand(leaf, List.of("-XX:ActiveProcessorCount=" + MAX_LEAF_THREADS), arguments);
+    }
+
+    /** A leaf's warm-up depends on whether the roots reuse rows. */
+    private List<String> getRootRowReuseArguments() {
+        return spec.arguments().getOrDefault(NodeRole.ROOT, List.of()).stream()
+                .filter(argument -> argument.startsWith("--row-reuse="))
+                .toList();
     }
 
     private List<String> createRootCommand(Node root) {

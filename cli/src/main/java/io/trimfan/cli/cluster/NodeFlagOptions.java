@@ -37,7 +37,6 @@ public class NodeFlagOptions {
         }
         if (rowReuse != null) {
             spec.addArguments(NodeRole.ROOT, "--row-reuse=" + rowReuse);
-            spec.addArguments(NodeRole.LEAF, "--row-reuse=" + rowReuse);
         }
         for (String option : rootOptions) {
             spec.addArguments(NodeRole.ROOT, "--" + option);
