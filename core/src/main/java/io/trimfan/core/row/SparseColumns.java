@@ -35,7 +35,7 @@ final class SparseColumns implements SectionColumns {
     /** Byte {@code b * paddedRowCount + r} is presence byte {@code b} of row {@code r}, and 0 for a padding row. */
     private byte[] presenceBytes = new byte[0];
 
-    /** The values in row order, in {@code [0, valueSize)}. */
+    /** The values in row order, in {@code [0, valueByteCount)}. */
     private byte[] rowValues = new byte[0];
 
     /** By row, the offset in {@link #rowValues} of the first value that no column has taken. */
@@ -45,7 +45,7 @@ final class SparseColumns implements SectionColumns {
     private int[] takenOffsets = new int[0];
 
     private int paddedRowCount;
-    private int valueSize;
+    private int valueByteCount;
 
     SparseColumns(GroupLayout layout, SparseSection section, ColumnBuffer columns) {
         this.section = section;
@@ -58,7 +58,7 @@ final class SparseColumns implements SectionColumns {
     @Override
     public void reset(int rowCount) {
         paddedRowCount = Math.ceilDiv(rowCount, Long.SIZE) * Long.SIZE;
-        valueSize = 0;
+        valueByteCount = 0;
         unreadOffsets = Ints.ensureCapacity(unreadOffsets, paddedRowCount, 0);
         presenceBytes = Bytes.ensureCapacity(presenceBytes, (long) presenceByteCount * paddedRowCount);
         Arrays.fill(presenceBytes, 0, presenceByteCount * paddedRowCount, (byte) 0);
@@ -70,13 +70,13 @@ final class SparseColumns implements SectionColumns {
         for (int row = fromRow; row < toRow; row++) {
             byte[] bytes = rows.arrays()[row];
             int size = section.countValues(bytes, rows.offsets()[row]) * section.width();
-            if (valueSize + size > rowValues.length) {
-                rowValues = Bytes.ensureCapacity(rowValues, valueSize + size);
+            if (valueByteCount + size > rowValues.length) {
+                rowValues = Bytes.ensureCapacity(rowValues, valueByteCount + size);
             }
-            System.arraycopy(bytes, cursors[row], rowValues, valueSize, size);
-            unreadOffsets[row] = valueSize;
+            System.arraycopy(bytes, cursors[row], rowValues, valueByteCount, size);
+            unreadOffsets[row] = valueByteCount;
             cursors[row] += size;
-            valueSize += size;
+            valueByteCount += size;
         }
     }
 
@@ -85,12 +85,12 @@ final class SparseColumns implements SectionColumns {
         int width = section.width();
         int presenceSize = paddedRowCount / Byte.SIZE;
         int presenceOffset = columns.allocateBytes((long) section.bitCount() * presenceSize);
-        int valueOffset = columns.allocateBytes(valueSize);
-        int maxTakenCount = Math.min(valueSize / width, GATHER_COLUMN_COUNT * paddedRowCount);
+        int valueOffset = columns.allocateBytes(valueByteCount);
+        int maxTakenCount = Math.min(valueByteCount / width, GATHER_COLUMN_COUNT * paddedRowCount);
         takenOffsets = Ints.ensureCapacity(takenOffsets, maxTakenCount + Long.SIZE, paddedRowCount);
 
         // Later rows have evicted the values, and gatherValues reads them in an order that the CPU cannot predict.
-        Prefetch.loadRange(rowValues, 0, valueSize);
+        Prefetch.loadRange(rowValues, 0, valueByteCount);
         int takenCount = 0;
         for (int column = 0; column < section.bitCount(); column++, presenceOffset += presenceSize) {
             int valueCount = extractPresence(column, presenceOffset);

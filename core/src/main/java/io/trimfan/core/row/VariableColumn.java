@@ -18,10 +18,10 @@ final class VariableColumn implements SectionColumns {
     private byte[] presence = new byte[0];
     private byte[] listLengths = new byte[0];
 
-    /** The elements of the non-null values in row order, in {@code [0, elementSize)}. */
+    /** The elements of the non-null values in row order, in {@code [0, elementByteCount)}. */
     private byte[] elements = new byte[0];
 
-    private int elementSize;
+    private int elementByteCount;
     private int presenceSize;
     private int valueCount;
 
@@ -37,7 +37,7 @@ final class VariableColumn implements SectionColumns {
     @Override
     public void reset(int rowCount) {
         valueCount = 0;
-        elementSize = 0;
+        elementByteCount = 0;
         presenceSize = Math.ceilDiv(rowCount, Byte.SIZE);
         presence = Bytes.ensureCapacity(presence, presenceSize);
         Arrays.fill(presence, 0, presenceSize, (byte) 0);
@@ -61,11 +61,11 @@ final class VariableColumn implements SectionColumns {
             columns.setPresence(featureIndex, appendBytes(presence, presenceSize));
         }
         int lengthSize = feature.list() ? valueCount * Integer.BYTES : 0;
-        int offset = columns.allocateBytes((long) lengthSize + elementSize);
-        columns.setValues(featureIndex, offset, lengthSize + elementSize);
+        int offset = columns.allocateBytes((long) lengthSize + elementByteCount);
+        columns.setValues(featureIndex, offset, lengthSize + elementByteCount);
         if (vectorTransposer == null) {
             System.arraycopy(listLengths, 0, columns.getBytes(), offset, lengthSize);
-            System.arraycopy(elements, 0, columns.getBytes(), offset + lengthSize, elementSize);
+            System.arraycopy(elements, 0, columns.getBytes(), offset + lengthSize, elementByteCount);
         } else {
             transposeVectors(vectorTransposer, offset);
         }
@@ -98,11 +98,11 @@ final class VariableColumn implements SectionColumns {
             Bytes.setInt(listLengths, valueCount * Integer.BYTES, Bytes.getInt(bytes, offset));
             start += Integer.BYTES;
         }
-        if (end - start > elements.length - elementSize) {
-            elements = Bytes.ensureCapacity(elements, (long) elementSize + end - start);
+        if (end - start > elements.length - elementByteCount) {
+            elements = Bytes.ensureCapacity(elements, (long) elementByteCount + end - start);
         }
-        System.arraycopy(bytes, start, elements, elementSize, end - start);
-        elementSize += end - start;
+        System.arraycopy(bytes, start, elements, elementByteCount, end - start);
+        elementByteCount += end - start;
         valueCount++;
         return end;
     }
