@@ -14,6 +14,10 @@ public final class LruCache<K, V> {
         this.loader = loader;
     }
 
+    public void clear() {
+        entries.clear();
+    }
+
     public V getValue(K key) {
         V value = entries.computeIfAbsent(key, loader);
         if (entries.size() > capacity) {

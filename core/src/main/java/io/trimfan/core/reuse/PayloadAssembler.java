@@ -62,6 +62,19 @@ final class PayloadAssembler {
         plainColumns.wrap(payload, rowCount);
     }
 
+    /** Returns the largest {@code rowCount} for which {@link #reset} allocates nothing. */
+    int getRowCapacity() {
+        return arrays.length;
+    }
+
+    long getRetainedSize() {
+        long size = 0;
+        for (GroupTransposer transposer : transposers) {
+            size += transposer.getRetainedSize();
+        }
+        return size;
+    }
+
     void reset(int rowCount) {
         if (arrays.length < rowCount) {
             arrays = new byte[rowCount][];

@@ -21,6 +21,9 @@ import java.util.List;
 public final class ReuseDecoder {
     private static final int MAX_SIGNATURE_COUNT = 4;
 
+    /** A payload that leaves more scratch memory than this, for its signature, makes the decoder release all of it. */
+    private static final long MAX_RETAINED_SIZE = 64 << 20;
+
     public sealed interface Result {}
 
     /** The plain payload in native memory, valid until the decoder's next call. */
@@ -34,7 +37,7 @@ public final class ReuseDecoder {
     private final TrimmedRowCache cache;
     private final LruCache<Signature, PayloadAssembler> assemblers =
             new LruCache<>(MAX_SIGNATURE_COUNT, PayloadAssembler::new);
-    private final RowBatch rows = new RowBatch();
+    private RowBatch rows = new RowBatch();
     private MemorySegment output = MemorySegment.NULL;
 
     public ReuseDecoder(TrimmedRowCache cache) {
@@ -48,33 +51,57 @@ public final class ReuseDecoder {
      */
     public Result decodePayload(Signature signature, MemorySegment payload, int rowCount) {
         PayloadAssembler assembler = assemblers.getValue(signature);
-        int inlineRowCount = readPayload(assembler, payload, rowCount);
-        int tag = cache.insertRows(signature.getId(), rows);
-        BitSet missingRows = loadRows(tag, assembler);
-        if (!missingRows.isEmpty()) {
-            return new MissingRows(missingRows);
+        try {
+            int inlineRowCount = readPayload(assembler, payload, rowCount);
+            int tag = cache.insertRows(signature.getId(), rows);
+            BitSet missingRows = loadRows(tag, assembler);
+            return missingRows.isEmpty()
+                    ? new Assembled(writeOutput(assembler.finish(rowCount)), rowCount - inlineRowCount)
+                    : new MissingRows(missingRows);
+        } finally {
+            releaseExcessMemory(assembler);
         }
+    }
 
-        PayloadColumns columns = assembler.finish(rowCount);
+    private void releaseExcessMemory(PayloadAssembler assembler) {
+        if (assembler.getRetainedSize() + rows.getRetainedSize() + output.byteSize() > MAX_RETAINED_SIZE) {
+            assemblers.clear();
+            rows = new RowBatch();
+            output = MemorySegment.NULL;
+        }
+    }
+
+    private MemorySegment writeOutput(PayloadColumns columns) {
         if (output.byteSize() < columns.getSize()) {
             output = Arena.ofAuto().allocate(columns.getSize() + output.byteSize() / 4);
         }
         columns.writeTo(output);
-        return new Assembled(output.asSlice(0, columns.getSize()), rowCount - inlineRowCount);
+        return output.asSlice(0, columns.getSize());
     }
 
-    /**
-     * Passes the rows from the cache to {@code assembler}, and returns those that are missing. Every block uses the
-     * same memory, which therefore stays in the L1 cache.
-     */
+    /** Passes the rows to {@code assembler}, and returns those that are missing. */
     private BitSet loadRows(int tag, PayloadAssembler assembler) {
+        // Columns can be far larger than the keys, so they grow only once a first pass has found every row.
+        if (rows.rowCount > assembler.getRowCapacity()) {
+            BitSet missingRows = cache.checkRows(tag, rows);
+            if (!missingRows.isEmpty()) {
+                return missingRows;
+            }
+        }
+        assembler.reset(rows.rowCount);
+        return loadBlocks(tag, assembler);
+    }
+
+    /** Copies every block of cached rows to the same memory, which therefore stays in the L1 cache. */
+    private BitSet loadBlocks(int tag, PayloadAssembler assembler) {
         BitSet missingRows = new BitSet(0);
         int inlineSize = rows.end;
-        assembler.reset(rows.rowCount);
+        int totalSize = inlineSize;
         for (int fromRow = 0; fromRow < rows.rowCount; fromRow += GroupTransposer.BLOCK_ROW_COUNT) {
             int toRow = Math.min(fromRow + GroupTransposer.BLOCK_ROW_COUNT, rows.rowCount);
             rows.end = inlineSize;
             cache.copyRows(tag, rows, fromRow, toRow, missingRows);
+            totalSize = Bytes.checkSize((long) totalSize + rows.end - inlineSize);
             if (missingRows.isEmpty()) {
                 assembler.loadRows(rows, fromRow, toRow);
             }

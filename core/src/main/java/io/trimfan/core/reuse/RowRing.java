@@ -3,6 +3,7 @@ package io.trimfan.core.reuse;
 import static io.trimfan.core.Prefetch.CACHE_LINE_SIZE;
 import static io.trimfan.core.reuse.RowIndex.NO_LOCATION;
 
+import io.trimfan.core.Bytes;
 import io.trimfan.core.Prefetch;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -128,6 +129,25 @@ final class RowRing {
                 writeOffset += getEntrySize(batch.sizes[row]);
             }
         }
+    }
+
+    /** See {@link TrimmedRowCache#checkRows}. It marks the cached rows as referenced, to keep them for a retry. */
+    BitSet checkRows(int tag, RowBatch batch) {
+        BitSet missingRows = new BitSet(0);
+        int totalSize = batch.end;
+        for (int row = 0; row < batch.rowCount; row++) {
+            if (batch.isAvailable(row)) {
+                continue;
+            }
+            int location = findLocation(tag, batch, row);
+            if (location == NO_LOCATION) {
+                missingRows.set(row);
+            } else {
+                totalSize = Bytes.checkSize((long) totalSize + getRowSize(getChunk(location), getOffset(location)));
+                markReferenced(getChunk(location), getOffset(location));
+            }
+        }
+        return missingRows;
     }
 
     /** See {@link TrimmedRowCache#copyRows}. Concurrent calls race only to set the same bit. */

@@ -88,6 +88,20 @@ public final class TrimmedRowCache implements AutoCloseable {
         }
     }
 
+    /**
+     * Returns the rows that are neither available in {@code batch} nor cached, without copying any.
+     *
+     * @throws TrimfanException if the total size of the other rows exceeds the limit of a payload
+     */
+    BitSet checkRows(int tag, RowBatch batch) {
+        long stamp = lock.readLock();
+        try {
+            return requireNonNull(ring).checkRows(tag, batch);
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+
     /** Makes rows {@code [fromRow, toRow)} of {@code batch} available, or else adds them to {@code missingRows}. */
     void copyRows(int tag, RowBatch batch, int fromRow, int toRow, BitSet missingRows) {
         long stamp = lock.readLock();
