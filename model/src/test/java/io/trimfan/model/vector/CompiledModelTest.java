@@ -166,7 +166,7 @@ class CompiledModelTest implements FeatureProviders {
                 .mapToObj(rowCount -> Input.of(signature, values.generateRows(signature, rowCount)))
                 .toList();
         TreeEnsemble ensemble = new RandomModels(signature, inputs.getFirst().rows(), seed)
-                .generateEnsembleWithLeafCounts(random.nextInt(1025, 4000), 3, 20_000, RowSets.MAX_ROW_COUNT);
+                .generateDeepEnsemble(random.nextInt(1025, 4000), 3, 20_000, RowSets.MAX_ROW_COUNT);
 
         assertEqualsReference(ensemble, CompiledModel.compile(ensemble), inputs);
         for (TreeAlgorithm algorithm : TreeAlgorithm.values()) {

@@ -66,10 +66,9 @@ final class RandomModels {
         return new TreeEnsemble(signature, precision, inputs, generateScore(), trees, generateLink());
     }
 
-    TreeEnsemble generateEnsembleWithLeafCounts(int... leafCounts) {
-        List<TreeNode> trees = Arrays.stream(leafCounts)
-                .mapToObj(leafCount -> generateNode(leafCount, false))
-                .toList();
+    TreeEnsemble generateDeepEnsemble(int... leafCounts) {
+        List<TreeNode> trees =
+                Arrays.stream(leafCounts).mapToObj(this::generateDeepNode).toList();
         return new TreeEnsemble(signature, precision, inputs, generateScore(), trees, Link.IDENTITY);
     }
 
@@ -90,6 +89,19 @@ final class RandomModels {
         int leftLeafCount = random.nextInt(1, leafCount);
         TreeNode left = generateNode(leftLeafCount, linearLeaves);
         TreeNode right = generateNode(leafCount - leftLeafCount, linearLeaves);
+        return generateSplit(left, right);
+    }
+
+    /** Gives each child at least a quarter of the leaves, so that no path is short. */
+    private TreeNode generateDeepNode(int leafCount) {
+        if (leafCount < 16) {
+            return generateNode(leafCount, false);
+        }
+        int leftLeafCount = random.nextInt(leafCount / 4, leafCount - leafCount / 4);
+        return generateSplit(generateDeepNode(leftLeafCount), generateDeepNode(leafCount - leftLeafCount));
+    }
+
+    private TreeNode generateSplit(TreeNode left, TreeNode right) {
         int inputIndex = random.nextInt(inputs.size());
         if (random.nextInt(8) > 0) {
             return new TreeNode.NumericSplit(
