@@ -12,6 +12,8 @@ No run had a wrong score, a silent partial response or a stale row.
 
 Cells such as `20: 40/286` give the rate per second, then incomplete and sent requests. A step lasted 5 to 15 s unless noted.
 
+The sections up to "Many processes" are the first round, on unshaped links. "Second round" supersedes their conclusions.
+
 ## Failures and fixes
 
 ### Loading into a store with rows never finished
@@ -54,7 +56,7 @@ With plain frames at 40 to 100 per second, all 1,376 requests were late and none
 
 **This is only partly fixed.** With an interim form of the first change, a root at 100 per second and a 500 ms deadline refused
 456 of 740 requests, but completed only 20. A request returns its permit at the deadline while its bytes stay in the socket
-buffers, and responses queue on the same link unseen. A limit on unanswered bytes per root is the next thing to try.
+buffers, and responses queue on the same link unseen. The second round fixed it.
 
 ### A trimmed row reserved a whole slab
 
@@ -187,3 +189,58 @@ incomplete during the first, and 0.9% during the second, against 0.8% over each 
 
 Of the expected problems, none appeared: replica subsets keep a lane at 120 connections, and all 796 leaves were ready
 a minute after a cold start. docs/capacity.md has the control plane's cost.
+
+## Second round
+
+The same kind of machines, with 8 store shards, and 80 leaves on 40 machines; 16 roots had twice as many. Roots were rebuilt
+between runs as the code changed, and the leaves were not. Each run was made once. None had a wrong answer.
+
+### An even link
+
+| Root's link | Roofline, GB/s, on four roots | Its median at 3 to 6 per second | Row reuse on four roots |
+| --- | --- | --- | --- |
+| Unshaped, 120 ms | 0.54, 0.77, 0.67, 0.67 | 24 to 31 ms (at 11 per second) | Cold: 60: 2/608, 160: 131/4,882, 240: 232/6,039, 120: 35/2,461. Later: 80: 2/446, 160: 119/4,856, 60: 39/3,534 |
+| The network's own cap of 1 Gbit/s, 500 ms | 0.10 to 0.11 | 102 to 282 ms | 80: 9/833, 120: 6/1,438, 140: 6/1,712, 160: 6/1,980, 180: 105/2,170 |
+| `tbf rate 1gbit burst 256kb limit 200mb` on the root, 500 ms | 0.11 to 0.12 | 86 to 105 ms | 120: 0/1,445, 140: 0/1,645, 160: 17/1,858, 180: 0/2,202 |
+
+The network's cap drops packets: each root had counted 1,600 to 1,900 retransmission timeouts after it, and at most 2 during the
+run with `tbf`. All later runs use `tbf`. A plain request needs 80 ms of that link, so the deadline is 500 ms, which is 120 ms at 4.2 Gbit/s.
+
+### Goodput
+
+Runs marked * had the main job's rollouts.
+
+| Payloads | Roots | Steps |
+| --- | ---: | --- |
+| Untrimmed | 4 | 1: 9/40, with a median of 424 ms |
+| Plain | 4 | 12: 0/218, 16: 5/319, 20: 12/401, 26: 16/391 |
+| Plain* | 16 | 32: 2/2,112, 48: 14/1,920 |
+| Reuse* | 1 | 23: 2/3,030, 28: 9/3,547, 35: 31/4,181, 40: 47/2,409 |
+| Reuse* | 4 | 140: 9/10,587 |
+| Reuse*, 12 roots and 80 leaves just started | 16 | 100: 0/967, 240: 182/3,680, 400: 722/9,970, 560: 328/61,532 |
+| Reuse* | 16 | 448: 223/60,667 |
+| Reuse*, with hedged fetches | 16 | 448: 60/60,357 |
+
+One root alone is slower than one of four, because it sends 0.24 to 0.27 of the required bytes instead of 0.21: each new row
+revision has to reach every leaf once, however many roots share that cost.
+
+At twice the link's rate, four roots completed this many per second. The link carries about 50 plain requests, or 230 with reuse.
+
+| Payloads | Offered | Seconds 1, 2, ... |
+| --- | ---: | --- |
+| Plain | 100 | 5, 0, 1, 1, 11, 17, 26, 44, 51, 40, 51, 47 |
+| Reuse | 400 | 150, 53, 201, 231, 236, 213, 239 |
+| Reuse, with the cap that drops packets | 400 | 55, 44, 171, 193, 211, 208, 221, 210, 196, 219 |
+
+Plain frames recover slowly because 48 late requests take two seconds to arrive. Refusals wait for the link too: 38 to 84 ms at the median.
+
+### Stalled connections
+
+The first round blamed stalls of whole machines. A timer on the roots, shards and driver never fired more than 30 ms late, so that was wrong here.
+Many incomplete responses listed `FETCH_FAILED`, although PINGs from the same root to every shard were quick at that time. The cache's
+refreshes and the store client were the next guesses. Then `ss` showed single connections with data unacknowledged for 200 to 400 ms,
+about once a minute per root. One pipelined connection serves a shard, so all of that root's requests waited.
+
+Leaves have hedges for this, and now the store has too: after 30 ms, the unanswered keys are requested on a second connection. At 16
+roots the incomplete responses fell from 223 to 60, and the unscored candidates by half. That build also had other changes, zero-copy
+sends among them. The connections between drivers and roots stall in the same way, 42 times in 120 s, which no root can hide.
