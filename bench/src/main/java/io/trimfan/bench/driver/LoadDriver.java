@@ -25,9 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
@@ -121,36 +118,7 @@ final class LoadDriver implements AutoCloseable {
         }
         GeneratedRequest request = generator.generateRequest(number, generator.getPopularityEpoch(scheduledAt));
         RequestEncoder encoder = requireNonNull(encoderByEventLoop.get(connection.getEventLoop()));
-        byte[] message = encoder.encodeRequest(request);
-        int hedgeMillis = plan.workload().traffic().clientHedgeMillis();
-        connection.sendRequest(
-                message,
-                timeout,
-                hedgeMillis == 0 ? listener : scheduleHedge(connection, message, hedgeMillis, listener));
-    }
-
-    /** Returns the first attempt's listener. {@code listener} receives its outcome, unless the hedge succeeds earlier. */
-    private BiConsumer<Status.Code, ResponseDigest> scheduleHedge(
-            RootConnection first, byte[] message, int delayMillis, BiConsumer<Status.Code, ResponseDigest> listener) {
-        AtomicBoolean ended = new AtomicBoolean();
-        BiConsumer<Status.Code, ResponseDigest> endCall = (status, digest) -> {
-            if (!ended.getAndSet(true)) {
-                listener.accept(status, digest);
-            }
-        };
-        Runnable sendHedge = () -> {
-            if (!ended.get()) {
-                int index =
-                        connections.indexOf(first) + ThreadLocalRandom.current().nextInt(1, connections.size());
-                connections.get(index % connections.size()).sendRequest(message, timeout, (status, digest) -> {
-                    if (status == Status.Code.OK) {
-                        endCall.accept(status, digest);
-                    }
-                });
-            }
-        };
-        var _ = first.getEventLoop().schedule(sendHedge, delayMillis, TimeUnit.MILLISECONDS);
-        return endCall;
+        connection.sendRequest(encoder.encodeRequest(request), timeout, listener);
     }
 
     void waitForResponses() {

@@ -21,6 +21,7 @@ import io.trimfan.node.Role;
 import io.trimfan.node.TlsFiles;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
@@ -77,7 +78,7 @@ final class RootConnection implements AutoCloseable {
         return channel.getState(true) == ConnectivityState.READY;
     }
 
-    EventLoop getEventLoop() {
+    Executor getEventLoop() {
         return eventLoop;
     }
 

@@ -1,7 +1,8 @@
 package io.trimfan.bench.monitor;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
+
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.trimfan.bench.history.BenchClock;

@@ -9,13 +9,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
-/**
- * The requests and feature updates of a workload.
- *
- * @param clientHedgeMillis when the driver repeats an unanswered request on another connection, or 0 for never. It hides
- *     packet loss between driver and root. It is off by default because it would hide a slow root too; turn it on to model
- *     clients that hedge. See journal/separate-machines.md.
- */
+/** The requests and feature updates of a workload. */
 public record Traffic(
         @JsonSetter(nulls = Nulls.FAIL) CountRange candidatesPerRequest,
         double candidateZipfExponent,
@@ -27,8 +21,7 @@ public record Traffic(
         List<Phase> phases,
 
         double featureUpdatesPerSecond,
-        double unknownCandidateFraction,
-        @JsonProperty("client_hedge_ms") int clientHedgeMillis) {
+        double unknownCandidateFraction) {
 
     /** An inclusive range. */
     public record CountRange(int min, int max) {
@@ -64,7 +57,6 @@ public record Traffic(
         checkAtLeast("the length of phases", phases.size(), 1);
         checkAtLeast("feature_updates_per_second", featureUpdatesPerSecond, 0);
         checkRange("unknown_candidate_fraction", unknownCandidateFraction, 0, 1);
-        checkRange("client_hedge_ms", clientHedgeMillis, 0, deadlineMillis);
     }
 
     /** Returns the length of all phases, without the warm-up. */
@@ -82,7 +74,6 @@ public record Traffic(
                 newWarmupSeconds,
                 newPhases,
                 featureUpdatesPerSecond,
-                unknownCandidateFraction,
-                clientHedgeMillis);
+                unknownCandidateFraction);
     }
 }
