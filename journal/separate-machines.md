@@ -244,3 +244,67 @@ about once a minute per root. One pipelined connection serves a shard, so all of
 Leaves have hedges for this, and now the store has too: after 30 ms, the unanswered keys are requested on a second connection. At 16
 roots the incomplete responses fell from 223 to 60, and the unscored candidates by half. That build also had other changes, zero-copy
 sends among them. The connections between drivers and roots stall in the same way, 42 times in 120 s, which no root can hide.
+
+### Faults
+
+Both runs were at 80% of their cluster's goodput, with the main job's rollouts, and **both failed the completeness floor**. Both
+kept a version that was published just before a power loss on all registry members, byte for byte.
+
+Four roots at 112 per second, before hedged fetches: 99.80% of 21,286 were complete. Only 8 partitions were missing in all; the
+rest of the 42 were late fetches and late responses.
+
+| Seconds | Fault at their start | Incomplete requests / p99 in ms, for each second |
+| --- | --- | --- |
+| 0-9 | None | 0/154 0/96 0/163 0/108 0/88 0/118 0/126 0/184 0/95 0/193 |
+| 10-27 | Power loss on the registry leader, restart after 4 s | 0/152 0/107 0/397 0/155 0/84 0/126 0/145 0/101 0/140 0/138 0/207 0/194 0/290 0/100 0/313 0/169 0/101 0/130 |
+| 28-41 | Five leaf machines partitioned both ways, 8 s | 0/273 0/259 0/210 0/156 0/112 0/93 0/385 0/118 0/170 0/138 0/122 0/173 0/153 0/120 |
+| 42-55 | Packets from them to the roots dropped, 8 s | 0/238 0/235 0/413 0/384 0/163 0/120 0/331 0/131 0/357 0/197 0/135 0/360 0/289 1/484 |
+| 56-67 | Packets from the roots to them dropped, 8 s | 0/233 0/233 0/227 0/190 0/111 0/125 3/504 0/130 0/91 0/102 0/389 0/348 |
+| 68-83 | Registry partitioned from all, 12 s | 0/109 0/121 0/115 0/130 0/106 0/113 0/105 0/140 0/131 0/150 0/139 0/146 0/85 0/99 0/98 0/98 |
+| 84-94 | One leaf machine: 5% loss, 30 ms delay, 8 s | 0/223 0/147 0/195 0/107 0/140 0/96 0/105 0/183 0/194 12/584 0/141 |
+| 95-107 | All leaf machines: 1% loss, 2 ms delay, 8 s | 0/204 0/284 0/416 0/282 0/221 0/249 0/244 0/270 0/237 0/151 0/89 0/98 0/88 |
+| 108-124 | Power loss on two leaf machines, restart after 4 s | 0/126 0/189 0/136 0/179 0/111 0/223 0/117 0/124 0/117 0/118 0/151 0/131 0/174 0/151 0/174 0/125 0/104 |
+| 125-138 | Power loss on all members just after a publish, restart after 6 s | 0/133 0/126 0/157 0/94 0/121 0/140 0/116 4/442 0/186 0/131 0/97 0/102 0/140 0/142 |
+| 139-149 | Clocks of eight machines of every server role moved by an hour, 9 s | 0/129 0/143 0/107 2/458 0/444 0/128 0/179 0/250 0/140 0/168 0/106 |
+| 150-189 | A leaf machine destroyed; its replacement starts at 188 | 0/248 0/187 0/343 0/158 0/106 0/137 6/499 0/240 0/168 0/129 0/241 0/142 0/152 2/370 0/200 0/88 0/132 5/369 0/136 0/132 0/218 0/109 0/114 0/366 2/617 0/309 0/99 0/172 0/454 0/306 0/208 0/99 0/115 0/112 5/401 0/77 0/129 0/151 0/212 0/245 |
+
+Sixteen roots at 358 per second, with hedged fetches: 99.82% of 60,809. The 30 s before the first fault lost 0.27%, and the rest
+0.16%. Failed fetches were still common, so a second connection does not avoid every stall. The replacement delayed the schedule:
+the other power losses and the clock skew came as the traffic ended, or after it.
+
+| Seconds | Fault at their start | Incomplete requests / p99 in ms, for each second |
+| --- | --- | --- |
+| 0-29 | None | 0/330 0/117 0/194 0/150 0/247 0/123 0/170 8/479 0/251 0/139 0/227 0/126 0/173 0/375 0/124 8/516 0/330 0/150 0/120 0/233 0/272 0/209 0/141 0/317 0/194 0/222 0/116 10/406 2/441 1/327 |
+| 30-69 | A leaf machine replaced; its leaves start at 38 | 0/132 0/135 0/330 0/262 3/469 0/132 0/318 0/148 0/203 0/101 1/344 0/269 0/127 0/272 0/169 0/177 0/292 0/139 2/428 0/120 3/356 0/332 0/130 0/90 0/132 10/474 0/168 1/156 1/390 0/253 0/102 0/269 5/322 0/380 0/206 1/369 4/436 3/353 0/199 0/140 |
+| 70-87 | Power loss on the registry leader, restart after 4 s | 0/200 0/142 8/398 0/320 0/148 0/135 0/188 0/113 0/193 0/126 0/293 0/124 0/125 0/238 1/265 0/368 0/150 0/131 |
+| 88-101 | Five leaf machines partitioned both ways, 8 s | 0/349 4/471 6/334 0/286 0/224 0/325 0/168 3/390 4/490 0/392 0/196 0/240 0/301 0/239 |
+| 102-115 | Packets from them to the roots dropped, 8 s | 0/376 0/272 0/212 0/125 0/137 0/195 0/213 0/115 0/202 1/314 0/156 0/159 0/177 3/456 |
+| 116-127 | Packets from the roots to them dropped, 8 s | 1/303 5/449 0/245 0/183 0/155 1/236 4/315 1/184 0/109 0/110 0/196 0/161 |
+| 128-143 | Registry partitioned from all, 12 s | 0/145 0/153 0/275 0/158 0/163 0/220 0/185 0/397 0/383 0/398 0/114 0/108 0/158 1/139 0/343 0/151 |
+| 144-154 | One leaf machine: 5% loss, 30 ms delay, 8 s | 0/129 0/252 0/231 0/110 0/203 0/134 0/184 0/296 0/138 0/115 0/148 |
+| 155-169 | All leaf machines: 1% loss, 2 ms delay, 8 s | 0/177 0/251 0/255 2/452 0/272 0/241 0/240 0/232 0/256 1/287 0/275 0/108 0/127 1/159 0/165 |
+
+### Full topology
+
+150 roots on 16 machines with unshaped links, 800 leaves on 80 machines, 4 drivers and 120 ms. **No run reached 99.9%.**
+
+| Run | Requests | Complete | Late at the driver | p99 | Slowest rollback |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| First traffic after the start | 90,059 | 97.32% | 1,943 | 141 ms | 0.55 s |
+| Second, with a registry restart | 90,071 | 99.51% | 84 | 83 ms | 0.22 s |
+| The same, with a driver that hedged after 45 ms | 90,389 | 99.22% | 427 | 91 ms | 0.26 s |
+| Only the 111 roots of the 12 best machines, at 1,110 per second | 66,804 | 99.57% | 35 | 79 ms | 0.21 s |
+
+The first round lost most between drivers and roots. The benchmark was scraping all 150 roots at the same instant of every
+second, through the first driver's link. Scrapes are now spread, and in the second run the roots themselves counted about 415 of
+the 444 incomplete responses. The old schedule was not run again, so that cause is likely and not proven.
+
+What remains comes in episodes. Four root machines had 91% of the responses with a missing partition in the first three runs, and not
+the same ones in each run; on one, the hypervisor took 11% of all CPU time. Leaving them out did not help enough: the second and fourth
+runs lost mostly to fetches that took over 70 ms, and why they did was not found. Roots that get 10 requests per second also
+warm up slowly: CPU per request fell from 17 to 9 ms over the four runs.
+
+Client hedging repeated 12% of the requests, which put one leaf at 1.11 times the bytes that the driver expected, and 265 requests
+were refused. It was removed again.
+
+The registry lost power at second 40 and was ready at 51. In the second run, seconds 39 to 49 lost 12 of 16,680 requests, fewer than the run's average.
