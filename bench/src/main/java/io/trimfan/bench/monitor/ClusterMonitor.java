@@ -1,8 +1,7 @@
 package io.trimfan.bench.monitor;
 
-import static java.util.stream.Collectors.partitioningBy;
-
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.Maps;
 import io.trimfan.bench.history.BenchClock;
