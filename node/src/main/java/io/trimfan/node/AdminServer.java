@@ -13,6 +13,8 @@ import io.trimfan.core.TrimfanException.Code;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -23,6 +25,10 @@ import java.util.function.UnaryOperator;
  */
 public final class AdminServer implements AutoCloseable {
     private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
+
+    /** On a virtual thread, {@code BufferedWriter} grows with every write, and one scrape allocates 17 MB. */
+    private static final Executor SCRAPE_THREAD = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("scrape").daemon().factory());
 
     private final HttpServer server;
 
@@ -41,9 +47,7 @@ public final class AdminServer implements AutoCloseable {
         }
         server.createContext("/", exchange -> handleRequest(exchange, registry, readiness));
         // On the dispatcher thread, one stalled client would block the health probes.
-        // On a virtual thread, BufferedWriter grows with every write, and one scrape allocates 17 MB.
-        server.setExecutor(Executors.newCachedThreadPool(
-                Thread.ofPlatform().name("admin").daemon().factory()));
+        server.setExecutor(Thread::startVirtualThread);
         server.start();
         return new AdminServer(server);
     }
@@ -52,7 +56,13 @@ public final class AdminServer implements AutoCloseable {
             HttpExchange exchange, PrometheusMeterRegistry registry, BooleanSupplier readiness) throws IOException {
         try (exchange) {
             switch (exchange.getRequestURI().getPath()) {
-                case "/metrics" -> sendResponse(exchange, HTTP_OK, Metrics.CONTENT_TYPE, registry.scrape());
+                case "/metrics" ->
+                    sendResponse(
+                            exchange,
+                            HTTP_OK,
+                            Metrics.CONTENT_TYPE,
+                            CompletableFuture.supplyAsync(registry::scrape, SCRAPE_THREAD)
+                                    .join());
                 case "/health/live" -> sendResponse(exchange, HTTP_OK, PLAIN_TEXT, "live\n");
                 case "/health/ready" -> {
                     if (readiness.getAsBoolean()) {
