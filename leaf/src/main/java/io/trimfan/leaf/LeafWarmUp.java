@@ -1,10 +1,12 @@
 package io.trimfan.leaf;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
@@ -38,7 +40,6 @@ import io.trimfan.transport.netty.EventLoopScheduler;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
 import io.trimfan.transport.netty.NettyConnector;
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +47,9 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +78,10 @@ final class LeafWarmUp implements LinkListener {
     private final Iterator<Message> frames;
     private Revision revision = Revision.ZERO;
     private volatile @Nullable Link link;
-    private volatile CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    /** True for the first announcement and for each answer; false when the connection closes. */
+    private final BlockingQueue<Boolean> events = new LinkedBlockingQueue<>();
+
+    private boolean announced;
 
     private LeafWarmUp(LoadedModel model, Signature unionSignature, List<Message> frames) {
         this.model = model;
@@ -140,7 +146,7 @@ final class LeafWarmUp implements LinkListener {
                     null,
                     () -> new LeafSession(models, rows, Credentials.NONE, metrics));
             new NettyConnector(scheduler, null, null).connect("127.0.0.1:" + port, this);
-            answer.join();
+            waitForLeaf();
 
             long deadlineNanos = System.nanoTime() + MAX_DURATION.toNanos();
             for (int index = 0; index < frameCount && System.nanoTime() - deadlineNanos < 0; index++) {
@@ -170,9 +176,12 @@ final class LeafWarmUp implements LinkListener {
     }
 
     private void exchangeFrame() {
-        answer = new CompletableFuture<>();
         sendMessage(frames.next());
-        answer.join();
+        waitForLeaf();
+    }
+
+    private void waitForLeaf() {
+        checkState(Uninterruptibles.takeUninterruptibly(events), "the warm-up connection closed");
     }
 
     private void sendMessage(Message message) {
@@ -189,17 +198,18 @@ final class LeafWarmUp implements LinkListener {
 
     @Override
     public void onMessage(Message message, int frameLength) {
-        if (message instanceof Announcement || message instanceof Message.Answer) {
+        if (message instanceof Message.Answer || (message instanceof Announcement && !announced)) {
+            announced = true;
             if (ThreadLocalRandom.current().nextInt(100) == 0) {
                 requireNonNull(link).send(new Ping(System.nanoTime()));
             }
-            answer.complete(true);
+            events.add(true);
         }
     }
 
     @Override
     public void onClose(@Nullable Throwable cause) {
-        answer.completeExceptionally(new IOException("the warm-up connection closed", cause));
+        events.add(false);
     }
 
     private static Message generateRequest(Signature signature, int rowCount, double nullFraction) {

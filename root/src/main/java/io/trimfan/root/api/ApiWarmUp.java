@@ -39,6 +39,7 @@ public final class ApiWarmUp {
     private static final int MAX_CALL_COUNT = 12_000;
     private static final int CALLER_COUNT = 3;
     private static final Duration MAX_DURATION = Duration.ofSeconds(10);
+    private static final Duration MAX_REFUSAL_DURATION = Duration.ofMillis(1500);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
     private static final int GRPC_CALLS_PER_JSON_CALL = 15;
 
@@ -49,7 +50,8 @@ public final class ApiWarmUp {
 
     /**
      * Sends {@code queries} to {@code service} repeatedly, as real gRPC and JSON calls through a private loopback port
-     * with a token of its own. The service need not be ready. Blocks for a bounded time, and throws if a call fails.
+     * with a token of its own. The service need not be ready. Blocks for a bounded time, and throws if an admitted call
+     * fails.
      */
     public static void warmUp(ScoringService service, List<ScoreQuery> queries) {
         Credentials credentials = Credentials.generate(null);
@@ -99,7 +101,7 @@ public final class ApiWarmUp {
                 break;
             }
         }
-        repeatCalls(List.of(call), MAX_DURATION.dividedBy(6));
+        repeatCalls(List.of(call), MAX_REFUSAL_DURATION);
         permits.forEach(Permit::release);
     }
 
