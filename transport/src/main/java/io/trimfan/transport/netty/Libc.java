@@ -5,17 +5,20 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 
 /** Calls the Linux functions that neither the JDK nor Netty exposes. Pointers are passed as {@code long}. */
 final class Libc {
-    private static final MethodHandle SEND = linkFunction("send", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle SEND =
+            linkFunction("send", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle SENDFILE =
-            linkFunction("sendfile", JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+            linkFunction("sendfile", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
 
     private Libc() {}
 
@@ -43,23 +46,24 @@ final class Libc {
         MemoryLayout[] layouts = Arrays.stream(arguments)
                 .map(argument -> argument instanceof Long ? JAVA_LONG : JAVA_INT)
                 .toArray(MemoryLayout[]::new);
+        MemorySegment callState = Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
         long result;
         try {
-            result = ((Number) linkFunction(name, resultLayout, layouts).invokeWithArguments(Arrays.asList(arguments)))
-                    .longValue();
+            MethodHandle function = linkFunction(
+                    name, FunctionDescriptor.of(resultLayout, layouts), Linker.Option.captureCallState("errno"));
+            result = ((Number) function.bindTo(callState).invokeWithArguments(Arrays.asList(arguments))).longValue();
         } catch (Throwable e) {
             throw new IOException("cannot call " + name, e);
         }
         if (result == -1) {
-            throw new IOException("%s failed with arguments %s".formatted(name, Arrays.toString(arguments)));
+            throw new IOException("%s failed with errno=%d".formatted(name, callState.get(JAVA_INT, 0)));
         }
         return result;
     }
 
     @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
-    private static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {
+    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
 }

@@ -3,6 +3,7 @@ package io.trimfan.transport.netty;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.common.io.Closer;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import io.trimfan.transport.Frame;
 import java.io.IOException;
@@ -31,9 +32,10 @@ final class PayloadFile implements AutoCloseable {
     private static final int MADV_COLLAPSE = 25;
 
     private final int descriptor;
-    private final long reservationAddress;
+
     private final MemorySegment memory;
     private final BitSet usedBlocks = new BitSet(SIZE / BLOCK_SIZE);
+    private final Closer resources = Closer.create();
 
     /** Fails if the kernel provides no huge pages. Without them, some kernels take longer to pass pages than to copy. */
     @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
@@ -41,12 +43,12 @@ final class PayloadFile implements AutoCloseable {
         try (Arena arena = Arena.ofConfined()) {
             descriptor = (int) Libc.callFunction(
                     "memfd_create", JAVA_INT, arena.allocateFrom("payloads").address(), MFD_CLOEXEC);
-        }
-        Libc.callFunction("ftruncate", JAVA_INT, descriptor, (long) SIZE);
-        reservationAddress =
-                Libc.callFunction("mmap", JAVA_LONG, 0L, RESERVATION_SIZE, PROT_NONE, MAP_SHARED, descriptor, 0L);
-        long address = Math.ceilDiv(reservationAddress, HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE;
-        try {
+            resources.register(() -> Libc.callFunction("close", JAVA_INT, descriptor));
+            Libc.callFunction("ftruncate", JAVA_INT, descriptor, (long) SIZE);
+            long reservationAddress =
+                    Libc.callFunction("mmap", JAVA_LONG, 0L, RESERVATION_SIZE, PROT_NONE, MAP_SHARED, descriptor, 0L);
+            resources.register(() -> Libc.callFunction("munmap", JAVA_INT, reservationAddress, RESERVATION_SIZE));
+            long address = Math.ceilDiv(reservationAddress, HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE;
             Libc.callFunction(
                     "mmap", JAVA_LONG, address, (long) SIZE, PROT_READ_WRITE, MAP_SHARED | MAP_FIXED, descriptor, 0L);
             // Only resident pages can be collapsed.
@@ -77,8 +79,7 @@ final class PayloadFile implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        Libc.callFunction("munmap", JAVA_INT, reservationAddress, RESERVATION_SIZE);
-        Libc.callFunction("close", JAVA_INT, descriptor);
+        resources.close();
     }
 
     /** A range of the file, which becomes free with the release of its last reference. */
