@@ -2,6 +2,7 @@ package io.trimfan.model.vector;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.math.Quantiles;
 import com.google.common.primitives.ImmutableDoubleArray;
 import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.catalog.Feature;
@@ -98,7 +99,16 @@ final class RandomModels {
             return generateNode(leafCount, false);
         }
         int leftLeafCount = random.nextInt(leafCount / 4, leafCount - leafCount / 4);
-        return generateSplit(generateDeepNode(leftLeafCount), generateDeepNode(leafCount - leftLeafCount));
+        TreeNode left = generateDeepNode(leftLeafCount);
+        TreeNode right = generateDeepNode(leafCount - leftLeafCount);
+        if (random.nextInt(8) == 0) {
+            return generateSplit(left, right);
+        }
+        // A threshold near the median sends rows to both children.
+        int inputIndex = random.nextInt(inputs.size());
+        double threshold = Quantiles.median()
+                .compute(Stream.generate(() -> sampleValue(inputIndex)).limit(7).toList());
+        return new TreeNode.NumericSplit(inputIndex, threshold, random.nextBoolean(), left, right);
     }
 
     private TreeNode generateSplit(TreeNode left, TreeNode right) {
