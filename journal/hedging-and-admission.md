@@ -116,3 +116,16 @@ A link sustains 99.9% at less than two thirds of its rate, so both are above the
 
 Latency cannot end the overload state, because the limit keeps it low, and a limit that stays on refuses ordinary bursts. The
 state ends when arrivals find the limit unused more often than they are refused. separate-machines.md has the runs on real links.
+
+## Slightly above capacity
+
+On a CPU-bound machine with a capacity of about 1,420 per second, 1,780 offered gave a steady 1,340 to 1,400 complete. But
+1,500 offered gave seconds with anything from 0 to 1,480. Two causes were inferred from the timelines, and fixed together:
+
+- A random lull ended the overload, and detecting it again cost 200 ms of late requests. For 3 s after a refusal, twice the
+  cost limit now still applies.
+- A fetch that timed out for lack of CPU was subtracted from the latency, so such a request could never count as late. Admission
+  now sees the share of the remaining time that the request took.
+
+Failing over from a silent replica during overload was tried with three rules for what counts as silent. Each failed the test of a fairly
+queued link of 25 requests per second, the last two with 46%, so overload still suspends all hedges.
