@@ -26,6 +26,7 @@ final class HistoryCheck {
             "GROUP_NOT_WRITTEN",
             "FEATURE_NOT_SUPPLIED",
             "cold start",
+            "large payload",
             "cached scores without the store");
 
     private final History history;

@@ -24,7 +24,7 @@ record Request(
     static final Map<String, String> MODEL_BY_PARTITION = Map.of("p0", "click", "p1", "click", "p2", "share");
 
     static Request generateRequest(RandomGenerator random) {
-        int candidateCount = random.nextInt(5) == 0 ? random.nextInt(1, 32) : random.nextInt(32, 80);
+        int candidateCount = drawCandidateCount(random);
         List<Long> candidateIds = Stream.generate(() -> drawId(CANDIDATE_COUNT, random))
                 .limit(candidateCount)
                 .toList();
@@ -47,6 +47,15 @@ record Request(
                         List.of("p1", "p2"),
                         inlineSeeds);
             default -> new Request(userId, candidateIds, Map.of(), List.of("p0", "p1", "p2"), inlineSeeds);
+        };
+    }
+
+    /** One request in ten gives every model a payload above 64 KiB, which a root sends without copying it. */
+    private static int drawCandidateCount(RandomGenerator random) {
+        return switch (random.nextInt(10)) {
+            case 0 -> random.nextInt(300, 901);
+            case 1, 2 -> random.nextInt(1, 32);
+            default -> random.nextInt(32, 80);
         };
     }
 

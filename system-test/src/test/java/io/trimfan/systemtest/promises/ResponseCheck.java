@@ -26,6 +26,9 @@ final class ResponseCheck {
     /** The same for a leaf that is returning from a fault, which the command did not wait for. */
     private static final long FAULT_CONVERGENCE_NANOS = SECONDS.toNanos(30);
 
+    /** The payload size from which a root without row reuse calls sendfile: 64 KiB. */
+    private static final long LARGE_PAYLOAD_BIT_COUNT = (64L << 10) * Byte.SIZE;
+
     /**
      * What a response contained.
      *
@@ -84,6 +87,10 @@ final class ResponseCheck {
         response.required("results").forEach(this::checkResult);
         if (scoreCount > 0 && failedTargets.contains(History.STORE)) {
             observations.add("cached scores without the store");
+        }
+        if (call.root().equals(Cluster.PLAIN_ROOT)
+                && requiredBitsByLeaf.values().stream().anyMatch(bitCount -> bitCount >= LARGE_PAYLOAD_BIT_COUNT)) {
+            observations.add("large payload");
         }
         return new Verdict(exchange, violations, scoreCount, observations, failedTargets, requiredBitsByLeaf);
     }
