@@ -66,3 +66,45 @@ hold gigabytes of rows. This was not reproduced.
 
 Those runs also had a bug that reserved 4 MB per reuse payload. Without it, seed 3 passes, but 11 of its 13 late responses are
 still in the phase of the first canary.
+
+## Large payloads
+
+The check passed after zero-copy sends were added, but never used them. Its requests had at most 79 candidates, or about 44 KB,
+and `sendfile` starts at 64 KiB. One request in ten now has 300 to 900 candidates, and a run fails unless the root without row
+reuse sends such a payload. Payloads with row reuse are always copied. No limit changed.
+
+These are all the runs at c620d37, at 100 requests per second and 120 ms, on a shared host. None had a violation.
+
+| Scenario | Seed | Cores | Scores, millions | Requests to running roots | Late | Incomplete |
+| --- | --- | --- | --- | --- | --- | --- |
+| Faults, small requests only | 1 | 8 | 1.8 | 13,005 | 0 | 0 |
+| Faults, small requests only | 2 | 8 | 1.8 | 13,120 | 0 | 1 |
+| Faults, with large requests | 1 | 8 | 3.7 | 12,912 | 0 | 0 |
+| Faults, with large requests | 2 | 4 | 3.6 | 12,583 | 0 | 0 |
+| Upgrade, no row reuse | 1 | 4 | 4.5 | 16,428 | 4 | 8 |
+| Upgrade, `--row-reuse on` | 2 | 4 | 4.8 | 18,070 | 10 | 8 |
+
+The check still has no tree model and no overload phase, so it does not cover the tree scorers or refusals by admission control.
+
+## Upgrade from the first release
+
+The upgrade runs used the same load and response checks with another scenario, which is not in the repository. Commit 25a080f
+started the cluster and stored the rows and models. The new build's `cluster restart` then replaced one registry member, one leaf
+of each partition, and both roots. A canary, a promotion and a rollback ran on the mixed cluster, and then the other nodes and
+the store were restarted. So each release's roots used each release's leaves. The rows, artifacts and rollout history stayed
+readable. All late and incomplete responses were in the rollout phase, just after the roots had restarted; their cause was not
+determined.
+
+## The two 75% bounds of `SaturatedLinkTest`
+
+Its comment says that a limit of about two requests leaves the link idle for a fifth of the time. Both cases use fair queuing,
+and were measured with seeds 1 to 6.
+
+| Link, offered per second | Complete, of the link's rate | Link busy | Mean limit, requests | Admitted but incomplete, per run |
+| --- | --- | --- | --- | --- |
+| 50, 60 | 76.8 to 79.6% | 76.7 to 79.8% | 3.1 to 3.2 | 0 |
+| 25, 50 | 77.2 to 87.2% | 79.6 to 86.6% | 1.9 to 2.0 | 0 to 5 |
+
+The reason holds: the loss is almost all idle time, although the first case's limit is three. The bounds still reject the first
+release, which completed 0% (hedging-and-admission.md). The idle time is a cost of the latency target, not a limit of the link:
+with one queue, the same loads complete 83 to 90%.
