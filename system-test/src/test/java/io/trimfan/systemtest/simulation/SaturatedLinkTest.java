@@ -45,7 +45,7 @@ class SaturatedLinkTest {
         "FIFO, 50, 100, 500, 80", "FAIR, 50, 100, 500, 80",
         "FIFO, 200, 400, 120, 80", "FAIR, 200, 400, 120, 80",
         "FIFO, 50, 60, 120, 80", "FIFO, 25, 50, 120, 80",
-        // The limit is about two requests here, so the link idles for a fifth of the time between random arrivals.
+        // The limit is two or three requests, so the link idles for a fifth of the time between random arrivals.
         "FAIR, 50, 60, 120, 75", "FAIR, 25, 50, 120, 75"
     })
     void excessIsRefusedAndLinkStaysUseful(
