@@ -39,3 +39,18 @@ machine, with some contention on its host.
 | Leaves' CPU per request, ms | 17.2, 14.6, 16.3 | 14.5, 15.4, 15.0 |
 
 The leaves' CPU and p99.9 are within the baseline's range.
+
+## Commit `a892d81812ba` against the baseline
+
+The same method. The host was heavily contended during the first pair and the baseline's second run.
+
+| | baseline | `a892d81812ba` |
+| --- | --- | --- |
+| Complete, of 9,725 | 1.1%, 99.99%, 99.99% | 98.0%, 100%, 100% |
+| p50, ms | 246, 22.1, 14.2 | 30.2, 7.6, 7.7 |
+| p99, ms | 1,172, 53.9, 27.5 | 116, 15.5, 15.6 |
+| p99.9, ms | 1,482, 81.2, 56.4 | 160, 20.8, 22.0 |
+| Root CPU per request, ms | 39.6, 15.0, 11.3 | 11.1, 6.9, 6.9 |
+| Leaves' CPU per request, ms | 41.7, 18.6, 14.7 | 15.6, 12.0, 12.0 |
+
+`overload.json`, run during the contended pair, completed 843 per second, 68% of the goodput on a quiet host.
