@@ -129,3 +129,6 @@ On a CPU-bound machine with a capacity of about 1,420 per second, 1,780 offered 
 
 Failing over from a silent replica during overload was tried with three rules for what counts as silent. Each failed the test of a fairly
 queued link of 25 requests per second, the last two with 46%, so overload still suspends all hedges.
+
+On two slow cores, `RowReuseTest` had 15 refusals in the second in which a backlog of 9 s drained. Its late responses had
+apparently started an overload when the load was already gone. A window with over three responses per admission is now not late.

@@ -24,6 +24,7 @@ final class OverloadDetector {
     private static final int OVERLOAD_SAMPLE_COUNT = 48;
 
     private static final double MAX_LATE_SHARE = 0.25;
+    private static final int DRAIN_RATIO = 3;
     private static final double BACKLOG_GROWTH_RATIO = 1.05;
 
     // In the units of overloadScore.
@@ -38,6 +39,7 @@ final class OverloadDetector {
 
     private long windowStartNanos;
     private FrameCounters.Totals windowStartTotals = FrameCounters.Totals.ZERO;
+    private int admissionCount;
     private int sampleCount;
     private int lateMedianCount;
     private int lateResponseCount;
@@ -59,6 +61,7 @@ final class OverloadDetector {
 
     /** Records a request that found {@code usedFraction} of the limit in use. */
     void recordAdmission(double usedFraction) {
+        admissionCount++;
         double unusedFraction = Math.max(0, 1 - usedFraction);
         overloadScore = Math.max(0, overloadScore - unusedFraction * unusedFraction);
     }
@@ -79,12 +82,17 @@ final class OverloadDetector {
         }
         windowStartNanos = nowNanos;
         windowStartTotals = totals;
+        admissionCount = 0;
         sampleCount = 0;
         lateMedianCount = 0;
         lateResponseCount = 0;
     }
 
     private boolean isWindowLate(FrameCounters.Totals frames) {
+        // After a stall, its late requests all end at once. The backlog is then gone, and refusals would not help.
+        if (sampleCount > DRAIN_RATIO * admissionCount) {
+            return false;
+        }
         // With fair queuing, a saturated link delays only the largest frames. Unlike a paused partition's they are
         // answered, and unlike a resumed partition's their backlog grows.
         boolean saturated = frames.overdueBytes() > MAX_LATE_SHARE * frames.answeredBytes()

@@ -57,6 +57,19 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void backlogThatDrainsAfterAStallIsNotOverload() {
+        List<RequestPermit> permits =
+                Stream.generate(controller::tryAdmit).limit(200).toList();
+        nowNanos += SECONDS.toNanos(1);
+        for (RequestPermit permit : permits) {
+            nowNanos += SECONDS.toNanos(1) / 200;
+            permit.recordResponseLatency(nowNanos, TIMEOUT_NANOS);
+        }
+
+        assertThat(controller.isOverloaded()).isFalse();
+    }
+
+    @Test
     void limitFallsToOneRequestOnSlowLinkAndRecovers() {
         recordLatencies(100, TIMEOUT_NANOS);
         assertThat(controller.getLimit()).isEqualTo(1);
