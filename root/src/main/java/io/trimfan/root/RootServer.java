@@ -60,7 +60,7 @@ public final class RootServer implements AutoCloseable {
                 options.trimming(),
                 options.rowReuse(),
                 new SplittableRandom().nextLong());
-        engine = new ScoringEngine(settings, runtimes, store::fetchRows, registry::isConnected, meterRegistry);
+        engine = new ScoringEngine(settings, runtimes, store::startFetch, registry::isConnected, meterRegistry);
         meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);
     }
 
@@ -71,7 +71,7 @@ public final class RootServer implements AutoCloseable {
     public void start() throws InterruptedException {
         registry.watchCluster(engine::updateClusterState);
         if (node.warmUp()) {
-            RootWarmUp.warmUp(settings, store::fetchRows, senders);
+            RootWarmUp.warmUp(settings, store::startFetch, senders);
         }
         logger.info("Reading the registry at {}", node.registry());
         while (!engine.isReady()) {

@@ -9,7 +9,10 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
+import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import io.trimfan.store.StoreBackend.Commit;
+import io.trimfan.store.StoreBackend.EncodedFetch;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
@@ -39,13 +42,27 @@ final class BackedFeatureStore implements FeatureStore {
     }
 
     @Override
-    public CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids) {
-        return startOperation(() -> {
+    public RowFetch startFetch(Scope scope, long[] ids) {
+        try {
             checkScope(scope);
-            return ids.length == 0
-                    ? decodeRows(scope, ids, new byte[0][])
-                    : backend.fetchRows(scope, ids).thenCompose(encodedRows -> decodeRows(scope, ids, encodedRows));
-        });
+            EncodedFetch fetch = backend.startFetch(scope, ids);
+            return new RowFetch(
+                    startOperation(() -> fetch.rows().thenCompose(encodedRows -> decodeRows(scope, ids, encodedRows))),
+                    startOperation(() ->
+                            fetch.fallbackRows().thenCompose(answers -> decodeFallbackRows(scope, ids, answers))));
+        } catch (RuntimeException e) {
+            return RowFetch.of(CompletableFuture.<@Nullable Row[]>failedFuture(StoreFutures.translateFailure(e)));
+        }
+    }
+
+    private CompletableFuture<List<FallbackRow<Row>>> decodeFallbackRows(
+            Scope scope, long[] ids, List<FallbackRow<byte[]>> answers) {
+        byte[] @Nullable [] encodedRows = new byte[ids.length][];
+        answers.forEach(answer -> encodedRows[answer.index()] = answer.row());
+        return decodeRows(scope, ids, encodedRows)
+                .thenApply(rows -> answers.stream()
+                        .map(answer -> new FallbackRow<Row>(answer.index(), rows[answer.index()], answer.lagNanos()))
+                        .toList());
     }
 
     private CompletableFuture<@Nullable Row[]> decodeRows(Scope scope, long[] ids, byte[] @Nullable [] encodedRows) {

@@ -3,6 +3,7 @@ package io.trimfan.store;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.RowFetch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,12 @@ public interface FeatureStore extends AutoCloseable {
     }
 
     /** Returns the row of each ID. An element is null only if the store answered that it has no such entity. */
-    CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids);
+    default CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids) {
+        return startFetch(scope, ids).rows();
+    }
+
+    /** Like {@link #fetchRows}, for a caller that can use some of the rows, or older ones, while a shard is stalled. */
+    RowFetch startFetch(Scope scope, long[] ids);
 
     /** Replaces the given groups of each entity, keeps its other groups, and gives it a new revision. */
     PendingWrite submitRows(Scope scope, List<EntityWrite> writes);

@@ -23,7 +23,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** A SQLite file that the processes of one machine share. In WAL mode, readers never wait for a writer. */
 final class SqliteBackend implements StoreBackend {
@@ -71,8 +70,10 @@ final class SqliteBackend implements StoreBackend {
     }
 
     @Override
-    public CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids) {
-        return submitQuery(connection -> connection.readRows(scope, ids));
+    public EncodedFetch startFetch(Scope scope, long[] ids) {
+        return new EncodedFetch(
+                submitQuery(connection -> connection.readRows(scope, ids)),
+                CompletableFuture.completedFuture(List.of()));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.trimfan.store;
 
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.snapshot.RowFetch;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -17,8 +18,13 @@ interface StoreBackend extends AutoCloseable {
      */
     record Commit(BitSet existed, CompletableFuture<?> synced) {}
 
-    /** Returns the encoded row of each ID, or null where there is none. Never blocks. */
-    CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids);
+    /** A {@link RowFetch} before decoding. */
+    record EncodedFetch(
+            CompletableFuture<byte[] @Nullable []> rows,
+            CompletableFuture<List<RowFetch.FallbackRow<byte[]>>> fallbackRows) {}
+
+    /** Starts reading encoded rows. Never blocks. */
+    EncodedFetch startFetch(Scope scope, long[] ids);
 
     /** Returns the JSON of a layout. Never blocks. */
     CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId);

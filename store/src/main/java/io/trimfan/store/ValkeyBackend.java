@@ -4,8 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
-import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
+import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.store.ValkeyConnector.Connection;
 import io.trimfan.store.ValkeyConnector.Timeouts;
@@ -16,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -25,16 +23,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Valkey or Redis server or cluster. A row is one string, so a fetch is one pipeline of MGETs. Reads have their
  * own connection and never queue behind this process's writes. One lost packet can stall that connection for 200 ms,
- * so a late fetch is repeated on a second one.
+ * so a late fetch is repeated on a second one. A cluster's shard can stall too, so its replicas are asked as well.
  */
 final class ValkeyBackend implements StoreBackend {
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
-    /** Longer than READ_TIMEOUT, so that a reconnection does not fail a read that is merely slow. */
-    private static final Duration RESPONSE_TIMEOUT = READ_TIMEOUT.plusSeconds(1);
+    /** Longer than a read's timeout, so that a reconnection does not fail a read that is merely slow. */
+    private static final Duration RESPONSE_TIMEOUT = ReadLimiter.TIMEOUT.plusSeconds(1);
 
     private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(1);
 
-    /** Reads that the server has not answered, timed out or not. */
     private static final int MAX_PENDING_READS = 1024;
 
     private static final Duration HEDGE_DELAY = Duration.ofMillis(30);
@@ -46,15 +42,16 @@ final class ValkeyBackend implements StoreBackend {
     private final ValkeyConnector connector;
     private final Connection readConnection;
     private final Connection hedgeConnection;
-    private final Semaphore rowHedgePermits = new Semaphore(MAX_PENDING_HEDGES);
-    /** Separate from rowHedgePermits, because every fetch that needs a layout waits for the same read. */
-    private final Semaphore layoutHedgePermits = new Semaphore(MAX_PENDING_HEDGES);
+    private final ReadLimiter firstAttempts = new ReadLimiter(MAX_PENDING_READS);
+    private final ReadLimiter rowHedges = new ReadLimiter(MAX_PENDING_HEDGES);
 
-    private final Semaphore readPermits = new Semaphore(MAX_PENDING_READS);
+    /** Separate from rowHedges, because every fetch that needs a layout waits for the same read. */
+    private final ReadLimiter layoutHedges = new ReadLimiter(MAX_PENDING_HEDGES);
+
     private final ValkeyWriter writer;
 
-    /** The first attempt of a read, on readConnection, and the function that repeats it on another connection. */
-    private record Attempt<T>(CompletableFuture<T> response, Function<Connection, CompletableFuture<T>> repetition) {}
+    /** Null for a standalone server. */
+    private final @Nullable ValkeyReplicas replicas;
 
     private ValkeyBackend(ValkeyConnector connector, StoreUri.Valkey uri) {
         if (connector.isCluster() && (uri.aofDirectory() != null || uri.database() != 0)) {
@@ -70,6 +67,9 @@ final class ValkeyBackend implements StoreBackend {
         readConnection = connector.openConnection(timeouts, RESPONSE_TIMEOUT);
         hedgeConnection = connector.openConnection(timeouts, RESPONSE_TIMEOUT);
         writer = new ValkeyWriter(connector, uri.aofDirectory());
+        replicas = hedgeConnection.channel() instanceof StatefulRedisClusterConnection<byte[], byte[]> cluster
+                ? ValkeyReplicas.start(connector, cluster)
+                : null;
     }
 
     static ValkeyBackend open(StoreUri.Valkey uri) {
@@ -83,13 +83,20 @@ final class ValkeyBackend implements StoreBackend {
     }
 
     @Override
-    public CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids) {
-        return submitHedgedRead(rowHedgePermits, () -> {
-            ValkeyRead read = ValkeyRead.startRead(readConnection, connector.isCluster(), scope, ids);
-            return new Attempt<byte[] @Nullable []>(
-                    read.getRows(),
-                    connection -> read.repeatUnanswered(connection).getRows());
-        });
+    public EncodedFetch startFetch(Scope scope, long[] ids) {
+        ValkeyRead read = new ValkeyRead(connector.isCluster(), scope, ids);
+        CompletableFuture<byte[] @Nullable []> firstAttempt =
+                firstAttempts.submitRead(() -> read.dispatchCommands(readConnection));
+        CompletableFuture<Boolean> lateness = detectLateness(firstAttempt);
+        return new EncodedFetch(
+                hedgeRead(
+                        firstAttempt,
+                        lateness,
+                        rowHedges,
+                        () -> read.repeatUnanswered().dispatchCommands(hedgeConnection)),
+                lateness.thenCompose(late -> late && replicas != null
+                        ? replicas.fetchFallbackRows(read, scope, ids)
+                        : CompletableFuture.completedFuture(List.of())));
     }
 
     @Override
@@ -99,41 +106,29 @@ final class ValkeyBackend implements StoreBackend {
                 .hget(ValkeyKeys.encodeLayoutsKey(), ValkeyKeys.encodeLayoutField(layoutId))
                 .toCompletableFuture()
                 .thenApply(Optional::ofNullable);
-        return submitHedgedRead(layoutHedgePermits, () -> new Attempt<>(read.apply(readConnection), read));
+        CompletableFuture<Optional<byte[]>> firstAttempt = firstAttempts.submitRead(() -> read.apply(readConnection));
+        return hedgeRead(firstAttempt, detectLateness(firstAttempt), layoutHedges, () -> read.apply(hedgeConnection));
     }
 
-    /** The first attempt holds its read permit even after a hedge has succeeded, because its commands are still queued. */
-    private <T> CompletableFuture<T> submitHedgedRead(Semaphore hedgePermits, Supplier<Attempt<T>> read) {
-        CompletableFuture<T> hedgeResponse = new CompletableFuture<>();
-        CompletableFuture<T> firstResponse = submitRead(() -> {
-            Attempt<T> attempt = read.get();
-            var _ = attempt.response()
-                    .copy()
-                    .orTimeout(HEDGE_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-                    .whenComplete((_, _) -> hedgeRead(attempt, hedgePermits, hedgeResponse));
-            return attempt.response();
-        });
-        return firstResponse.applyToEither(hedgeResponse, Function.identity());
+    /** Completes with true as soon as {@code attempt} has failed or has taken HEDGE_DELAY. */
+    private static CompletableFuture<Boolean> detectLateness(CompletableFuture<?> attempt) {
+        return attempt.handle((_, failure) -> failure != null)
+                .completeOnTimeout(true, HEDGE_DELAY.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private <T> void hedgeRead(Attempt<T> attempt, Semaphore hedgePermits, CompletableFuture<T> hedgeResponse) {
-        if (!attempt.response().isDone() && hedgePermits.tryAcquire()) {
-            var _ = StoreFutures.startOperation(() -> attempt.repetition().apply(hedgeConnection))
-                    .whenComplete((_, _) -> hedgePermits.release())
-                    .thenAccept(hedgeResponse::complete);
-        }
-    }
-
-    // Lettuce's own queue limit logs a stack trace for each command that it refuses.
-    private <T> CompletableFuture<T> submitRead(Supplier<CompletionStage<T>> read) {
-        if (!readPermits.tryAcquire()) {
-            return CompletableFuture.failedFuture(new TrimfanException(
-                    Code.UNAVAILABLE, "the feature store has not answered %d reads", MAX_PENDING_READS));
-        }
-        return StoreFutures.startOperation(() -> read.get().toCompletableFuture())
-                .whenComplete((_, _) -> readPermits.release())
-                .copy() // A stage that has timed out skips its own action.
-                .orTimeout(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    /** Returns the first successful attempt, or else the first attempt's failure. */
+    private static <T> CompletableFuture<T> hedgeRead(
+            CompletableFuture<T> firstAttempt,
+            CompletableFuture<Boolean> lateness,
+            ReadLimiter hedges,
+            Supplier<CompletionStage<T>> hedge) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        var _ = firstAttempt.thenAccept(result::complete);
+        var _ = lateness.thenCompose(late -> late ? hedges.submitRead(hedge) : firstAttempt)
+                .exceptionallyCompose(_ -> firstAttempt)
+                .thenApply(result::complete)
+                .exceptionally(result::completeExceptionally);
+        return result;
     }
 
     // SCAN visits keys in hash order, so its first keys are a uniform sample.
@@ -145,7 +140,8 @@ final class ValkeyBackend implements StoreBackend {
     private CompletableFuture<long[]> scanIds(Scope scope, int maxIdCount, ScanCursor cursor, Set<Long> ids) {
         ScanArgs arguments =
                 ScanArgs.Builder.matches(ValkeyKeys.getRowPrefix(scope) + "*").limit(KEYS_PER_SCAN);
-        return submitRead(() -> readConnection.commands().scan(cursor, arguments))
+        return firstAttempts
+                .submitRead(() -> readConnection.commands().scan(cursor, arguments))
                 .thenCompose(page -> {
                     page.getKeys().forEach(key -> ids.add(ValkeyKeys.decodeRowKey(scope, key)));
                     return page.isFinished() || ids.size() >= maxIdCount
@@ -159,7 +155,11 @@ final class ValkeyBackend implements StoreBackend {
 
     @Override
     public Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
-        return writer.applyChanges(changes, layouts);
+        Commit commit = writer.applyChanges(changes, layouts);
+        if (replicas != null) {
+            replicas.recordChanges(changes);
+        }
+        return commit;
     }
 
     @Override

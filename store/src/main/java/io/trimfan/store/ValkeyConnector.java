@@ -13,12 +13,15 @@ import io.lettuce.core.SocketOptions;
 import io.lettuce.core.SslOptions;
 import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.api.StatefulConnection;
+import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.cluster.ClusterClientOptions;
 import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
+import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lettuce.core.codec.ByteArrayCodec;
+import io.lettuce.core.protocol.ConnectionIntent;
 import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.Delay;
 import io.lettuce.core.resource.NettyCustomizer;
@@ -143,10 +146,22 @@ final class ValkeyConnector implements AutoCloseable {
     /** Lettuce connects to a node on first use, and rejects commands meanwhile. A node that is down is retried then. */
     private static void connectAllNodes(StatefulRedisClusterConnection<?, ?> connection) {
         CompletableFuture<?>[] attempts = connection.getPartitions().stream()
-                .map(node -> connection.getConnectionAsync(
-                        node.getUri().getHost(), node.getUri().getPort()))
+                .map(node -> connectNode(connection, node, ConnectionIntent.WRITE))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.allOf(attempts).handle((_, _) -> true).join();
+    }
+
+    /** Returns the cluster connection's own connection to {@code node}. The READ intent enables reads from a replica. */
+    static <K, V> CompletableFuture<StatefulRedisConnection<K, V>> connectNode(
+            StatefulRedisClusterConnection<K, V> cluster, RedisClusterNode node, ConnectionIntent intent) {
+        return cluster.getConnectionAsync(node.getUri().getHost(), node.getUri().getPort(), intent);
+    }
+
+    /** Runs {@code task} every {@code interval} until this connector closes. */
+    void scheduleTask(Duration interval, Runnable task) {
+        var _ = resources
+                .eventExecutorGroup()
+                .scheduleWithFixedDelay(task, interval.toMillis(), interval.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private ClientOptions createClientOptions(Timeouts timeouts) {

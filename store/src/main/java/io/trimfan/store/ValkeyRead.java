@@ -1,5 +1,6 @@
 package io.trimfan.store;
 
+import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.output.CommandOutput;
 import io.lettuce.core.protocol.AsyncCommand;
@@ -45,36 +46,57 @@ final class ValkeyRead {
         }
     }
 
-    private ValkeyRead(boolean cluster, Scope scope, long[] ids) {
+    /** Creates the commands of a first attempt, without sending them. */
+    ValkeyRead(boolean cluster, Scope scope, long[] ids) {
+        this(cluster, scope, ids, null);
+    }
+
+    private ValkeyRead(boolean cluster, Scope scope, long[] ids, @Nullable ValkeyRead previous) {
         this.cluster = cluster;
         this.scope = scope;
         this.ids = ids;
         // In a cluster, all keys of a command must be in one hash slot.
         keysPerCommand = cluster ? 1 : KEYS_PER_MGET;
         rows = new byte[ids.length][];
-    }
-
-    static ValkeyRead startRead(Connection connection, boolean cluster, Scope scope, long[] ids) {
-        ValkeyRead read = new ValkeyRead(cluster, scope, ids);
-        for (int firstIndex = 0; firstIndex < ids.length; firstIndex += read.keysPerCommand) {
-            read.addCommand(firstIndex);
-        }
-        read.dispatchCommands(connection);
-        return read;
-    }
-
-    /** Starts the second attempt, which takes over the rows that this first one has received. */
-    ValkeyRead repeatUnanswered(Connection connection) {
-        ValkeyRead read = new ValkeyRead(cluster, scope, ids);
         for (int firstIndex = 0; firstIndex < ids.length; firstIndex += keysPerCommand) {
-            if (commands.get(firstIndex / keysPerCommand).state() == Future.State.SUCCESS) {
-                System.arraycopy(rows, firstIndex, read.rows, firstIndex, getEndIndex(firstIndex) - firstIndex);
+            if (previous != null && previous.isAnswered(firstIndex)) {
+                System.arraycopy(previous.rows, firstIndex, rows, firstIndex, getEndIndex(firstIndex) - firstIndex);
             } else {
-                read.addCommand(firstIndex);
+                addCommand(firstIndex);
             }
         }
-        read.dispatchCommands(connection);
-        return read;
+    }
+
+    /** Creates the second attempt, which takes over the rows that this first one has received. */
+    ValkeyRead repeatUnanswered() {
+        return new ValkeyRead(cluster, scope, ids, this);
+    }
+
+    /** Whether this first attempt has received the answer for the ID at {@code index}. */
+    boolean isAnswered(int index) {
+        return commands.get(index / keysPerCommand).state() == Future.State.SUCCESS;
+    }
+
+    byte @Nullable [] getRow(int index) {
+        return rows[index];
+    }
+
+    /** Sends the commands, and returns {@link #getRows}. */
+    CompletableFuture<byte[] @Nullable []> dispatchCommands(Connection connection) {
+        if (cluster) {
+            // Dispatching a collection would block while a shard connects.
+            commands.forEach(connection.channel()::dispatch);
+        } else {
+            connection.channel().dispatch(commands);
+        }
+        return getRows();
+    }
+
+    /** Sends {@code firstCommand} and the commands in one write, so that no reconnection can come between them. */
+    void dispatchAfter(AsyncCommand<byte[], byte[], ?> firstCommand, StatefulRedisConnection<byte[], byte[]> server) {
+        List<AsyncCommand<byte[], byte[], ?>> pipeline = new ArrayList<>(commands);
+        pipeline.addFirst(firstCommand);
+        server.dispatch(pipeline);
     }
 
     /** Returns a new future of each ID's encoded row, or null. */
@@ -93,14 +115,5 @@ final class ValkeyRead {
 
     private int getEndIndex(int firstIndex) {
         return Math.min(firstIndex + keysPerCommand, ids.length);
-    }
-
-    private void dispatchCommands(Connection connection) {
-        if (cluster) {
-            // Dispatching a collection would block while a shard connects.
-            commands.forEach(connection.channel()::dispatch);
-        } else {
-            connection.channel().dispatch(commands);
-        }
     }
 }

@@ -10,58 +10,30 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.Row;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ValkeyClusterStoreTest extends FeatureStoreContract {
-    private static final List<String> SLOT_RANGES = List.of("0 5460", "5461 10922", "10923 16383");
-    private static final List<ValkeyServer> shards = new ArrayList<>();
+    @AutoClose
+    static ValkeyCluster cluster;
+
+    private static List<ValkeyServer> shards;
 
     @TempDir
     static Path directory;
 
-    private static void startCluster() throws IOException {
-        for (String slotRange : SLOT_RANGES) {
-            int busPort = ValkeyServer.findFreePort();
-            ValkeyServer shard = new ValkeyServer(
-                    directory.resolve("shard" + shards.size()),
-                    "--cluster-enabled",
-                    "yes",
-                    "--cluster-port",
-                    Integer.toString(busPort),
-                    "--appendonly",
-                    "yes",
-                    "--appendfsync",
-                    "always");
-            shards.add(shard);
-            assertThat(shard.runCommand("CLUSTER SET-CONFIG-EPOCH " + shards.size()))
-                    .isEqualTo("+OK");
-            assertThat(shard.runCommand("CLUSTER ADDSLOTSRANGE " + slotRange)).isEqualTo("+OK");
-            for (ValkeyServer peer : shards.subList(0, shards.size() - 1)) {
-                assertThat(peer.runCommand("CLUSTER MEET 127.0.0.1 %d %d".formatted(shard.getPort(), busPort)))
-                        .isEqualTo("+OK");
-            }
-        }
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        shards.forEach(ValkeyServer::close);
-    }
-
     @Override
     String createStore() throws IOException {
-        if (shards.isEmpty()) {
-            startCluster();
+        if (cluster == null) {
+            cluster = new ValkeyCluster(directory);
+            shards = cluster.getPrimaries();
         }
+        cluster.waitUntilReady();
         for (ValkeyServer shard : shards) {
-            await().atMost(ValkeyServer.TIMEOUT)
-                    .until(() -> shard.runCommand("CLUSTER INFO").equals("cluster_state:ok"));
             assertThat(shard.runCommand("FLUSHALL")).isEqualTo("+OK");
         }
         return shards.getFirst().getUri();
@@ -91,7 +63,8 @@ class ValkeyClusterStoreTest extends FeatureStoreContract {
     @Test
     void operationsFollowMigratingSlot() throws IOException {
         long id = LongStream.range(0, 100)
-                .filter(candidateId -> SlotHash.getSlot(ValkeyKeys.encodeRowKey(CANDIDATE, candidateId)) <= 5460)
+                .filter(candidateId -> SlotHash.getSlot(ValkeyKeys.encodeRowKey(CANDIDATE, candidateId))
+                        <= ValkeyCluster.LAST_SLOT_OF_FIRST_SHARD)
                 .findFirst()
                 .orElseThrow();
         String setSlot = "CLUSTER SETSLOT " + SlotHash.getSlot(ValkeyKeys.encodeRowKey(CANDIDATE, id));

@@ -6,10 +6,9 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
-import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStreamReader;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -91,14 +90,33 @@ final class ValkeyServer implements AutoCloseable {
                 .join();
     }
 
-    /** Runs an inline command, and returns the first line of its reply's content. */
+    /** Runs an inline command, and returns its reply's bulk string, or else its first line. */
     String runCommand(String inlineCommand) throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             socket.getOutputStream().write((inlineCommand + "\r\n").getBytes(UTF_8));
-            BufferedReader reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-            String line = reply.readLine();
-            return line.matches("\\$\\d+") ? reply.readLine() : line;
+            InputStream reply = socket.getInputStream();
+            StringBuilder header = new StringBuilder();
+            for (int character = reply.read(); character != '\n' && character != -1; character = reply.read()) {
+                header.append((char) character);
+            }
+            String line = header.toString().strip();
+            if (!line.matches("\\$\\d+")) {
+                return line;
+            }
+            return new String(reply.readNBytes(Integer.parseInt(line.substring(1))), UTF_8);
         }
+    }
+
+    void waitForReply(String inlineCommand, String expectedPrefix) {
+        await().atMost(TIMEOUT).until(() -> runCommand(inlineCommand), reply -> reply.startsWith(expectedPrefix));
+    }
+
+    void waitUntilReplicated(ValkeyServer primary) {
+        await().atMost(TIMEOUT).until(() -> readReplicationInfo().hasReached(primary.readReplicationInfo()));
+    }
+
+    private ReplicationInfo readReplicationInfo() throws IOException {
+        return ReplicationInfo.parse(runCommand("INFO replication"));
     }
 
     @Override

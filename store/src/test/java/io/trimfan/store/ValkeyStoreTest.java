@@ -20,6 +20,8 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ValkeyStoreTest extends FeatureStoreContract {
     @TempDir
@@ -70,11 +72,12 @@ class ValkeyStoreTest extends FeatureStoreContract {
         assertThat(awaitRow(1).getRevision()).isEqualTo(revision);
     }
 
-    @Test
-    void fetchSucceedsDespiteStalledConnection() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"MGET", "HGET"})
+    void fetchSucceedsDespiteStalledConnection(String stalledCommand) throws IOException {
         long revision = writeRow(1, createGroup("tags", 1));
 
-        try (StallingProxy proxy = new StallingProxy(server.getPort(), "MGET");
+        try (StallingProxy proxy = new StallingProxy(server.getPort(), stalledCommand);
                 FeatureStore reader = FeatureStore.open("valkey://127.0.0.1:" + proxy.getPort())) {
             assertThat(fetchRow(reader, 1).getRevision()).isEqualTo(revision);
             assertThat(proxy.hasStalled()).isTrue();
@@ -89,23 +92,14 @@ class ValkeyStoreTest extends FeatureStoreContract {
                 FeatureStore reader = FeatureStore.open("valkey://127.0.0.1:" + proxy.getPort())) {
             // The hedge succeeds, and the first attempt still counts as one of the 1,024 pending reads.
             assertThat(fetchRow(reader, 2)).isNull();
+            server.sendSignal("STOP");
             assertFailure(startFetches(reader, 1024).getLast(), Code.UNAVAILABLE, "has not answered 1024 reads");
+            server.sendSignal("CONT");
 
             await().atMost(ValkeyServer.TIMEOUT)
                     .ignoreExceptions()
                     .untilAsserted(() -> startFetches(reader, 1024).forEach(StoreFutures::awaitResult));
             assertThat(fetchRow(reader, 1).getRevision()).isEqualTo(revision);
-        }
-    }
-
-    @Test
-    void layoutFetchIsHedged() throws IOException {
-        long revision = writeRow(1, createGroup("tags", 1));
-
-        try (StallingProxy proxy = new StallingProxy(server.getPort(), "HGET");
-                FeatureStore reader = FeatureStore.open("valkey://127.0.0.1:" + proxy.getPort())) {
-            assertThat(fetchRow(reader, 1).getRevision()).isEqualTo(revision);
-            assertThat(proxy.hasStalled()).isTrue();
         }
     }
 

@@ -7,12 +7,16 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import io.trimfan.root.fetch.RowTable.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,12 +52,13 @@ public final class RowCache {
 
     /** Takes what the cache has, and starts fetching the rest. */
     public RowLookup lookUpRows(Scope scope, long[] ids, RequiredGroups groups, long nowNanos) {
-        RowLookup lookup = new RowLookup(ids);
+        RowLookup lookup = new RowLookup(
+                ids, entry -> !isExpired(entry, nowNanos) && isSufficient(entry, scope, groups, nowNanos));
         Batch batch = new Batch(scope, groups, nowNanos);
         @Nullable Entry[] entries = table.findEntries(scope, ids);
         for (int index = 0; index < ids.length; index++) {
             Entry entry = entries[index];
-            if (entry == null || nowNanos - entry.fetchedNanos() >= MAX_AGE_NANOS) {
+            if (entry == null || isExpired(entry, nowNanos)) {
                 lookup.addMiss(index, batch.requestRow(ids[index]));
                 continue;
             }
@@ -84,6 +89,10 @@ public final class RowCache {
         return MIN_REFRESH_AGE_NANOS + Math.unsignedMultiplyHigh(id * 0x9E37_79B9_7F4A_7C15L, REFRESH_RANGE_NANOS);
     }
 
+    private static boolean isExpired(Entry entry, long nowNanos) {
+        return nowNanos - entry.fetchedNanos() >= MAX_AGE_NANOS;
+    }
+
     private static boolean isSufficient(Entry entry, Scope scope, RequiredGroups groups, long nowNanos) {
         return (entry.row() != null && groups.isSatisfiedBy(scope, entry.row()))
                 || isRecent(entry.fetchedNanos(), groups, nowNanos);
@@ -100,22 +109,23 @@ public final class RowCache {
         private final RequiredGroups groups;
         private final long startNanos;
         private final List<Key> keys = new ArrayList<>();
-        private final CompletableFuture<@Nullable Row[]> result = new CompletableFuture<>();
+        private final PendingRow.Call call;
 
         Batch(Scope scope, RequiredGroups groups, long startNanos) {
             this.groups = groups;
             this.scope = scope;
             this.startNanos = startNanos;
+            call = new PendingRow.Call(startNanos, new CompletableFuture<>(), new CompletableFuture<>());
         }
 
         @CanIgnoreReturnValue
         PendingRow requestRow(long id) {
             Key key = new Key(scope, id);
             PendingRow earlier = pendingRows.get(key);
-            if (earlier != null && isRecent(earlier.startNanos(), groups, startNanos)) {
+            if (earlier != null && isRecent(earlier.call().startNanos(), groups, startNanos)) {
                 return earlier;
             }
-            PendingRow pendingRow = new PendingRow(result, keys.size(), startNanos);
+            PendingRow pendingRow = new PendingRow(call, keys.size());
             pendingRows.put(key, pendingRow);
             keys.add(key);
             return pendingRow;
@@ -124,26 +134,49 @@ public final class RowCache {
         void startFetch() {
             if (!keys.isEmpty()) {
                 long[] ids = keys.stream().mapToLong(Key::id).toArray();
-                var _ = source.fetchRows(scope, ids).whenComplete(this::completeFetch);
+                RowFetch fetch = source.startFetch(scope, ids);
+                CompletableFuture<Void> fallback = fetch.fallbackRows().thenAccept(this::acceptFallbackRows);
+                // A failure ends the requests' wait, so it is reported after the fallback rows.
+                var _ = fetch.rows()
+                        .exceptionallyCompose(_ -> fallback.thenCompose(_ -> fetch.rows()))
+                        .whenComplete(this::completeFetch);
+            }
+        }
+
+        /** A row that lags is treated like one that was fetched that much earlier, so the same bounds on age apply. */
+        private void acceptFallbackRows(List<FallbackRow<Row>> rows) {
+            if (rows.isEmpty()) {
+                return;
+            }
+            Map<Integer, Entry> entries = rows.stream()
+                    .collect(Collectors.toMap(
+                            FallbackRow::index, row -> new Entry(row.row(), startNanos - row.lagNanos())));
+            call.fallbackEntries().complete(entries);
+            synchronized (table) {
+                entries.forEach(this::finishRow);
             }
         }
 
         private void completeFetch(@Nullable Row[] rows, @Nullable Throwable failure) {
             // Waiting requests resume first, which keeps the insertions off their critical path.
             if (failure == null) {
-                result.complete(rows);
+                call.rows().complete(rows);
             } else {
                 fetchFailures.increment();
-                result.completeExceptionally(failure);
+                call.rows().completeExceptionally(failure);
             }
             synchronized (table) {
                 for (int index = 0; index < keys.size(); index++) {
-                    Key key = keys.get(index);
-                    // The removal fails if a write has invalidated the row since the fetch began.
-                    if (pendingRows.remove(key, new PendingRow(result, index, startNanos)) && failure == null) {
-                        table.putEntry(scope, key.id, new Entry(rows[index], startNanos));
-                    }
+                    finishRow(index, failure == null ? new Entry(rows[index], startNanos) : null);
                 }
+            }
+        }
+
+        private void finishRow(int index, @Nullable Entry entry) {
+            Key key = keys.get(index);
+            // The removal fails if a write has invalidated the row since the fetch began.
+            if (pendingRows.remove(key, new PendingRow(call, index)) && entry != null) {
+                table.putEntry(scope, key.id, entry);
             }
         }
     }

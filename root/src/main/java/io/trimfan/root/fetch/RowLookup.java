@@ -2,11 +2,13 @@ package io.trimfan.root.fetch;
 
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.fetch.RowTable.Entry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one request and scope, some of which may still be on their way. Not thread-safe. */
@@ -14,11 +16,14 @@ public final class RowLookup {
     private record Miss(int index, PendingRow row) {}
 
     private final long[] ids;
+    private final Predicate<Entry> isSufficient;
     private final @Nullable Row[] rows;
     private final List<Miss> misses = new ArrayList<>();
 
-    RowLookup(long[] ids) {
+    /** {@code isSufficient} tells whether an entry can stand for the current row. */
+    RowLookup(long[] ids, Predicate<Entry> isSufficient) {
         this.ids = ids;
+        this.isSufficient = isSufficient;
         rows = new Row[ids.length];
     }
 
@@ -34,22 +39,44 @@ public final class RowLookup {
         return misses.size();
     }
 
-    /** Returns a future that is done, normally or not, once every fetch is. */
-    public CompletableFuture<Void> getCompletion() {
-        return CompletableFuture.allOf(
-                misses.stream().map(miss -> miss.row.batch()).distinct().toArray(CompletableFuture<?>[]::new));
+    /** Returns a future that completes once every miss has a row, or has failed. No miss may be added afterwards. */
+    public CompletableFuture<?> getCompletion() {
+        CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        Runnable check = () -> {
+            if (misses.stream()
+                    .allMatch(miss -> miss.row.call().rows().isDone() || findSufficientEntry(miss.row) != null)) {
+                completion.complete(true);
+            }
+        };
+        misses.stream().map(miss -> miss.row.call()).distinct().forEach(call -> {
+            var _ = call.rows().whenComplete((_, _) -> check.run());
+            var _ = call.fallbackEntries().thenRun(check);
+        });
+        check.run();
+        return completion;
     }
 
     /** Ends the lookup with the rows that have arrived. The others count as failed. */
     public FetchedRows collectRows() {
         BitSet failedIndexes = new BitSet();
         for (Miss miss : misses) {
-            if (miss.row.batch().state() == Future.State.SUCCESS) {
-                rows[miss.index] = miss.row.batch().resultNow()[miss.row.batchIndex()];
+            CompletableFuture<@Nullable Row[]> fetchedRows = miss.row.call().rows();
+            if (fetchedRows.state() == Future.State.SUCCESS) {
+                rows[miss.index] = fetchedRows.resultNow()[miss.row.index()];
+                continue;
+            }
+            Entry entry = findSufficientEntry(miss.row);
+            if (entry != null) {
+                rows[miss.index] = entry.row();
             } else {
                 failedIndexes.set(miss.index);
             }
         }
         return new FetchedRows(ids, rows, failedIndexes);
+    }
+
+    private @Nullable Entry findSufficientEntry(PendingRow row) {
+        Entry entry = row.findFallbackEntry();
+        return entry != null && isSufficient.test(entry) ? entry : null;
     }
 }

@@ -1,12 +1,10 @@
 package io.trimfan.root.fetch;
 
 import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.row.Row;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import io.trimfan.core.snapshot.RowFetch;
 
 /** The read side of a feature store. */
 public interface RowSource {
-    /** Returns, without blocking, a row for each ID, or null where the store has no such entity. */
-    CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids);
+    /** Never blocks. */
+    RowFetch startFetch(Scope scope, long[] ids);
 }

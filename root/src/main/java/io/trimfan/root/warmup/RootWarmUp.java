@@ -8,6 +8,7 @@ import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
 import io.trimfan.root.api.ApiWarmUp;
@@ -50,8 +51,10 @@ public final class RootWarmUp {
                             scheduler,
                             ZeroCopyConnector.wrapIfSupported(new NettyConnector(scheduler, null, null), senders)))
                     .toList();
-            RowSource store = (scope, ids) ->
-                    realStore.fetchRows(scope, ids).<@Nullable Row[]>handle((_, _) -> data.findRows(scope, ids));
+            RowSource store = (scope, ids) -> RowFetch.of(realStore
+                    .startFetch(scope, ids)
+                    .rows()
+                    .<@Nullable Row[]>handle((_, _) -> data.findRows(scope, ids)));
             ScoringEngine engine = new ScoringEngine(
                     new EngineSettings(
                             NAME,

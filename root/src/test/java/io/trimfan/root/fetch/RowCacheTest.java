@@ -1,5 +1,6 @@
 package io.trimfan.root.fetch;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -7,6 +8,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,10 +21,11 @@ import org.junit.jupiter.api.Test;
 class RowCacheTest {
     private static final RequiredGroups NO_GROUPS = new RequiredGroups(List.of(), List.of(), 0);
 
-    private record Fetch(List<Long> ids, CompletableFuture<Row[]> result) {}
+    private record Fetch(
+            List<Long> ids, CompletableFuture<Row[]> result, CompletableFuture<List<FallbackRow<Row>>> fallbackRows) {}
 
     private final List<Fetch> fetches = new ArrayList<>();
-    private final RowCache cache = new RowCache(this::fetchRows, 1 << 20, new SimpleMeterRegistry());
+    private final RowCache cache = new RowCache(this::startFetch, 1 << 20, new SimpleMeterRegistry());
 
     @Test
     void concurrentMissesShareOneFetch() {
@@ -81,7 +85,7 @@ class RowCacheTest {
         for (int round = 0; round < 2000; round++) {
             fetches.clear();
             cache.invalidateRows(Scope.CANDIDATE, ids);
-            CompletableFuture<Void> fetch = lookUpRows(0, ids).getCompletion();
+            CompletableFuture<?> fetch = lookUpRows(0, ids).getCompletion();
             CompletableFuture<Void> insertion = CompletableFuture.runAsync(() -> completeFetches(7));
             while (!fetch.isDone()) {
                 Thread.onSpinWait();
@@ -106,6 +110,61 @@ class RowCacheTest {
     }
 
     @Test
+    void fallbackRowEndsTheWaitAndExpiresEarlierByItsLag() {
+        long lagNanos = SECONDS.toNanos(20);
+        RowLookup lookup = lookUpRows(0, 1);
+        CompletableFuture<?> completion = lookup.getCompletion();
+        supplyFirstRowAsFallback(7, lagNanos);
+
+        assertThat(completion).isDone();
+        assertThat(lookup.collectRows().getRevision(0)).isEqualTo(7);
+        assertThat(lookUpRows(RowCache.MAX_AGE_NANOS - lagNanos - 1, 1).getMissCount())
+                .isZero();
+        assertThat(lookUpRows(RowCache.MAX_AGE_NANOS - lagNanos, 1).getMissCount())
+                .isOne();
+    }
+
+    @Test
+    void fallbackRowBeyondTheMaximumAgeIsNotUsed() {
+        RowLookup lookup = lookUpRows(0, 1);
+        supplyFirstRowAsFallback(7, RowCache.MAX_AGE_NANOS);
+
+        assertThat(lookup.getCompletion()).isNotDone();
+        assertThat(lookup.collectRows().rows()).containsOnlyNulls();
+    }
+
+    @Test
+    void laggingRowDoesNotConfirmThatItLacksAGroup() {
+        RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), -RowCache.MAX_AGE_NANOS);
+        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1}, groups, 0);
+        supplyFirstRowAsFallback(7, RowCache.MAX_ABSENCE_AGE_NANOS);
+
+        assertThat(lookup.getCompletion()).isNotDone();
+        assertThat(lookup.collectRows().failedIndexes().get(0)).isTrue();
+    }
+
+    @Test
+    void failedFetchKeepsTheRowsOfOtherShards() {
+        RowLookup lookup = lookUpRows(0, 1, 2);
+        fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
+        assertThat(lookup.getCompletion()).isNotDone();
+        supplyFirstRowAsFallback(7, 0);
+
+        assertThat(lookup.getCompletion()).isDone();
+        assertThat(lookup.collectRows().failedIndexes().stream()).containsExactly(1);
+        assertThat(lookUpRows(0, 1, 2).getMissCount()).isOne();
+    }
+
+    @Test
+    void fallbackRowThatPredatesWriteIsNotCached() {
+        lookUpRows(0, 1);
+        cache.invalidateRows(Scope.CANDIDATE, new long[] {1});
+        supplyFirstRowAsFallback(7, 0);
+
+        assertThat(lookUpRows(0, 1).getCompletion()).isNotDone();
+    }
+
+    @Test
     void scopesDoNotShareRows() {
         lookUpRows(0, 1);
         completeFetches(7);
@@ -126,9 +185,15 @@ class RowCacheTest {
         return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, nowNanos);
     }
 
-    private CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {
-        fetches.add(new Fetch(Arrays.stream(ids).boxed().toList(), new CompletableFuture<>()));
-        return fetches.getLast().result;
+    private RowFetch startFetch(Scope scope, long[] ids) {
+        Fetch fetch =
+                new Fetch(Arrays.stream(ids).boxed().toList(), new CompletableFuture<>(), new CompletableFuture<>());
+        fetches.add(fetch);
+        return new RowFetch(fetch.result, fetch.fallbackRows);
+    }
+
+    private void supplyFirstRowAsFallback(long revision, long lagNanos) {
+        fetches.getLast().fallbackRows.complete(List.of(new FallbackRow<>(0, Row.of(revision, List.of()), lagNanos)));
     }
 
     private void completeFetches(long revision) {

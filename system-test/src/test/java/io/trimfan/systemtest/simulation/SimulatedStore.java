@@ -1,5 +1,6 @@
 package io.trimfan.systemtest.simulation;
 
+import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.column.RandomValues;
@@ -83,7 +84,11 @@ final class SimulatedStore implements RowSource {
     }
 
     @Override
-    public CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {
+    public RowFetch startFetch(Scope scope, long[] ids) {
+return RowFetch.of(fetchRows(scope, ids));
+}
+
+private CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {
         if (!available) {
             return random.nextBoolean()
                     ? stalledFetch
