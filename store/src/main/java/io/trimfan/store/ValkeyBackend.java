@@ -29,6 +29,9 @@ final class ValkeyBackend implements StoreBackend {
     /** Longer than a read's timeout, so that a reconnection does not fail a read that is merely slow. */
     private static final Duration RESPONSE_TIMEOUT = ReadLimiter.TIMEOUT.plusSeconds(1);
 
+    /** Otherwise the reads that wait for one silent shard would reach MAX_PENDING_READS, and stop those of all shards. */
+    private static final Duration SHARD_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
+
     private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(1);
 
     private static final int MAX_PENDING_READS = 1024;
@@ -64,7 +67,8 @@ final class ValkeyBackend implements StoreBackend {
         }
         this.connector = connector;
         Timeouts timeouts = new Timeouts(Duration.ZERO, UNACKNOWLEDGED_TIMEOUT);
-        readConnection = connector.openConnection(timeouts, RESPONSE_TIMEOUT);
+        readConnection =
+                connector.openConnection(timeouts, connector.isCluster() ? SHARD_RESPONSE_TIMEOUT : RESPONSE_TIMEOUT);
         hedgeConnection = connector.openConnection(timeouts, RESPONSE_TIMEOUT);
         writer = new ValkeyWriter(connector, uri.aofDirectory());
         replicas = hedgeConnection.channel() instanceof StatefulRedisClusterConnection<byte[], byte[]> cluster

@@ -59,7 +59,7 @@ final class ValkeyRead {
         keysPerCommand = cluster ? 1 : KEYS_PER_MGET;
         rows = new byte[ids.length][];
         for (int firstIndex = 0; firstIndex < ids.length; firstIndex += keysPerCommand) {
-            if (previous != null && previous.isAnswered(firstIndex)) {
+            if (previous != null && previous.getState(firstIndex) == Future.State.SUCCESS) {
                 System.arraycopy(previous.rows, firstIndex, rows, firstIndex, getEndIndex(firstIndex) - firstIndex);
             } else {
                 addCommand(firstIndex);
@@ -72,9 +72,9 @@ final class ValkeyRead {
         return new ValkeyRead(cluster, scope, ids, this);
     }
 
-    /** Whether this first attempt has received the answer for the ID at {@code index}. */
-    boolean isAnswered(int index) {
-        return commands.get(index / keysPerCommand).state() == Future.State.SUCCESS;
+    /** Returns the state of this first attempt's command for the ID at {@code index}. */
+    Future.State getState(int index) {
+        return commands.get(index / keysPerCommand).state();
     }
 
     byte @Nullable [] getRow(int index) {

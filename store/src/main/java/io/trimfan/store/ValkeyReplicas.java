@@ -98,8 +98,10 @@ final class ValkeyReplicas {
     CompletableFuture<List<FallbackRow<byte[]>>> fetchFallbackRows(ValkeyRead read, Scope scope, long[] ids) {
         List<FallbackRow<byte[]>> rows = new ArrayList<>();
         Map<Checkpoint, List<Integer>> indexesByCheckpoint = new HashMap<>();
+        Set<Checkpoint> lateShards = new HashSet<>();
         for (int index = 0; index < ids.length; index++) {
-            if (read.isAnswered(index)) {
+            Future.State state = read.getState(index);
+            if (state == Future.State.SUCCESS) {
                 rows.add(new FallbackRow<>(index, read.getRow(index), 0));
                 continue;
             }
@@ -108,7 +110,14 @@ final class ValkeyReplicas {
                 indexesByCheckpoint
                         .computeIfAbsent(checkpoint, _ -> new ArrayList<>())
                         .add(index);
+                if (state == Future.State.RUNNING) {
+                    lateShards.add(checkpoint);
+                }
             }
+        }
+        // If many shards are late, the cause is this process or its link, which more reads would slow further.
+        if (lateShards.size() > Math.max(2, checkpointsByPrimaryId.size() / 4)) {
+            indexesByCheckpoint.keySet().removeAll(lateShards);
         }
         CompletableFuture<List<FallbackRow<byte[]>>> result = completedFuture(rows);
         for (var shard : indexesByCheckpoint.entrySet()) {

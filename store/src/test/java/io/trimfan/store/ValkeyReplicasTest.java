@@ -116,6 +116,19 @@ class ValkeyReplicasTest {
     }
 
     @Test
+    void ownWriteIsReadFromReplicaThatHasIt() throws IOException {
+        long revision =
+                awaitResult(store.writeRows(CANDIDATE, createWrites(REPLICATED_IDS[0], 1, createGroup("tags"))))[0];
+        replica.waitUntilReplicated(primary);
+        primary.sendSignal("STOP");
+
+        await().atMost(ValkeyServer.TIMEOUT)
+                .untilAsserted(() -> assertThat(fetchFallbackRows(REPLICATED_IDS[0]))
+                        .extracting(answer -> answer.row().getRevision())
+                        .containsExactly(revision));
+    }
+
+    @Test
     void replicaDoesNotConfirmAbsence() {
         long unknownId = LongStream.range(100, 200)
                 .filter(ValkeyReplicasTest::isReplicated)
