@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reports every failure of a store operation as a {@link TrimfanException}. */
@@ -34,6 +35,11 @@ public final class StoreFutures {
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(translateFailure(e));
         }
+    }
+
+    /** Completes when all {@code operations} are done, and fails if any has failed. */
+    static CompletableFuture<Void> combineAll(Stream<? extends CompletableFuture<?>> operations) {
+        return CompletableFuture.allOf(operations.toArray(CompletableFuture<?>[]::new));
     }
 
     static TrimfanException translateFailure(Throwable failure) {

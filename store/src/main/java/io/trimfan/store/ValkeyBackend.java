@@ -4,7 +4,6 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
-import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.store.ValkeyConnector.Connection;
 import io.trimfan.store.ValkeyConnector.Timeouts;
@@ -71,9 +70,8 @@ final class ValkeyBackend implements StoreBackend {
                 connector.openConnection(timeouts, connector.isCluster() ? SHARD_RESPONSE_TIMEOUT : RESPONSE_TIMEOUT);
         hedgeConnection = connector.openConnection(timeouts, RESPONSE_TIMEOUT);
         writer = new ValkeyWriter(connector, uri.aofDirectory());
-        replicas = hedgeConnection.channel() instanceof StatefulRedisClusterConnection<byte[], byte[]> cluster
-                ? ValkeyReplicas.start(connector, cluster)
-                : null;
+        ValkeyShards shards = hedgeConnection.shards();
+        replicas = shards == null ? null : ValkeyReplicas.start(connector, shards);
     }
 
     static ValkeyBackend open(StoreUri.Valkey uri) {

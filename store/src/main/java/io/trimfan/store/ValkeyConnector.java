@@ -13,15 +13,12 @@ import io.lettuce.core.SocketOptions;
 import io.lettuce.core.SslOptions;
 import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.api.StatefulConnection;
-import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.cluster.ClusterClientOptions;
 import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
-import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lettuce.core.codec.ByteArrayCodec;
-import io.lettuce.core.protocol.ConnectionIntent;
 import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.Delay;
 import io.lettuce.core.resource.NettyCustomizer;
@@ -36,7 +33,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +54,11 @@ final class ValkeyConnector implements AutoCloseable {
      */
     record Timeouts(Duration commandTimeout, Duration unacknowledgedTimeout) {}
 
-    record Connection(StatefulConnection<byte[], byte[]> channel, RedisClusterAsyncCommands<byte[], byte[]> commands) {}
+    /** {@code shards} is null for a standalone server. */
+    record Connection(
+            StatefulConnection<byte[], byte[]> channel,
+            RedisClusterAsyncCommands<byte[], byte[]> commands,
+            @Nullable ValkeyShards shards) {}
 
     private final List<RedisURI> seedUris;
     private final SslOptions sslOptions;
@@ -125,7 +125,7 @@ final class ValkeyConnector implements AutoCloseable {
             client.setOptions(createClientOptions(timeouts));
 
             var connection = client.connect(ByteArrayCodec.INSTANCE);
-            return new Connection(connection, connection.async());
+            return new Connection(connection, connection.async(), null);
         }
         RedisClusterClient client = RedisClusterClient.create(clientResources, seedUris);
         clients.add(client);
@@ -139,22 +139,9 @@ final class ValkeyConnector implements AutoCloseable {
 
         StatefulRedisClusterConnection<byte[], byte[]> connection = client.connect(ByteArrayCodec.INSTANCE);
         clusterConnections.add(connection);
-        connectAllNodes(connection);
-        return new Connection(connection, connection.async());
-    }
-
-    /** Lettuce connects to a node on first use, and rejects commands meanwhile. A node that is down is retried then. */
-    private static void connectAllNodes(StatefulRedisClusterConnection<?, ?> connection) {
-        CompletableFuture<?>[] attempts = connection.getPartitions().stream()
-                .map(node -> connectNode(connection, node, ConnectionIntent.WRITE))
-                .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.allOf(attempts).handle((_, _) -> true).join();
-    }
-
-    /** Returns the cluster connection's own connection to {@code node}. The READ intent enables reads from a replica. */
-    static <K, V> CompletableFuture<StatefulRedisConnection<K, V>> connectNode(
-            StatefulRedisClusterConnection<K, V> cluster, RedisClusterNode node, ConnectionIntent intent) {
-        return cluster.getConnectionAsync(node.getUri().getHost(), node.getUri().getPort(), intent);
+        ValkeyShards shards = new ValkeyShards(connection);
+        shards.connectAllNodes();
+        return new Connection(connection, connection.async(), shards);
     }
 
     /** Runs {@code task} every {@code interval} until this connector closes. */

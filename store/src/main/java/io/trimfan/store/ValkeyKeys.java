@@ -2,8 +2,11 @@ package io.trimfan.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.lettuce.core.cluster.SlotHash;
 import io.trimfan.core.catalog.Scope;
+import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
 
 /** The key space: a string {@code trimfan:SCOPE:ID} per row, and one hash of layouts by hexadecimal ID. */
 final class ValkeyKeys {
@@ -17,6 +20,18 @@ final class ValkeyKeys {
 
     static byte[] encodeRowKey(Scope scope, long id) {
         return (getRowPrefix(scope) + id).getBytes(US_ASCII);
+    }
+
+    static int getSlot(Scope scope, long id) {
+        return SlotHash.getSlot(encodeRowKey(scope, id));
+    }
+
+    /** Returns the hash slots that a commit of {@code changes} may write to. */
+    static BitSet getSlots(List<RowChange> changes) {
+        BitSet slots = new BitSet();
+        slots.set(SlotHash.getSlot(encodeLayoutsKey()));
+        changes.forEach(change -> slots.set(getSlot(change.scope(), change.id())));
+        return slots;
     }
 
     static long decodeRowKey(Scope scope, byte[] key) {

@@ -4,20 +4,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.cluster.SlotHash;
-import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
-import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.output.StatusOutput;
 import io.lettuce.core.protocol.AsyncCommand;
 import io.lettuce.core.protocol.Command;
 import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.CommandType;
-import io.lettuce.core.protocol.ConnectionIntent;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
+import io.trimfan.store.ValkeyShards.Shard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +29,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,23 +47,23 @@ final class ValkeyReplicas {
             long requestNanos,
             List<CompletableFuture<StatefulRedisConnection<byte[], byte[]>>> replicas) {}
 
-    private final StatefulRedisClusterConnection<byte[], byte[]> cluster;
+    private final ValkeyShards shards;
     private final ReadLimiter reads = new ReadLimiter(MAX_PENDING_READS);
     private final Map<String, Checkpoint> checkpointsByPrimaryId = new ConcurrentHashMap<>();
 
     /** When this process last wrote to each hash slot. Its own writes must be visible to it at once. */
     private final AtomicLongArray writeNanosBySlot;
 
-    private ValkeyReplicas(StatefulRedisClusterConnection<byte[], byte[]> cluster) {
-        this.cluster = cluster;
+    private ValkeyReplicas(ValkeyShards shards) {
+        this.shards = shards;
         long[] writeNanos = new long[SlotHash.SLOT_COUNT];
         Arrays.fill(writeNanos, System.nanoTime());
         writeNanosBySlot = new AtomicLongArray(writeNanos);
     }
 
     /** Blocks for the first checkpoints, and renews them until {@code connector} closes. */
-    static ValkeyReplicas start(ValkeyConnector connector, StatefulRedisClusterConnection<byte[], byte[]> cluster) {
-        ValkeyReplicas replicas = new ValkeyReplicas(cluster);
+    static ValkeyReplicas start(ValkeyConnector connector, ValkeyShards shards) {
+        ValkeyReplicas replicas = new ValkeyReplicas(shards);
         replicas.requestAllCheckpoints()
                 .completeOnTimeout(false, ReadLimiter.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
@@ -75,23 +74,17 @@ final class ValkeyReplicas {
     }
 
     private CompletableFuture<Boolean> requestAllCheckpoints() {
-        Map<String, List<RedisClusterNode>> replicasByPrimaryId = groupReplicas();
-        checkpointsByPrimaryId.keySet().retainAll(replicasByPrimaryId.keySet());
-        return requestCheckpoints(replicasByPrimaryId);
+        Map<String, Shard> replicatedShards = shards.getReplicatedShards();
+        checkpointsByPrimaryId.keySet().retainAll(replicatedShards.keySet());
+        return requestCheckpoints(replicatedShards.values());
     }
 
     /** Keeps the slots of the applied {@code changes} from being read from a replica that lacks them. */
     void recordChanges(List<RowChange> changes) {
         long nowNanos = System.nanoTime();
-        Set<@Nullable String> primaryIds = new HashSet<>();
-        for (RowChange change : changes) {
-            int slot = getSlot(change.scope(), change.id());
-            writeNanosBySlot.set(slot, nowNanos);
-            primaryIds.add(findPrimaryId(slot));
-        }
-        Map<String, List<RedisClusterNode>> replicasByPrimaryId = groupReplicas();
-        replicasByPrimaryId.keySet().retainAll(primaryIds);
-        var _ = requestCheckpoints(replicasByPrimaryId);
+        BitSet slots = ValkeyKeys.getSlots(changes);
+        slots.stream().forEach(slot -> writeNanosBySlot.set(slot, nowNanos));
+        var _ = requestCheckpoints(shards.getReplicatedShards(slots).values());
     }
 
     /** Returns the answers that {@code read} has from the primaries, and those of the replicas for its other IDs. */
@@ -105,7 +98,7 @@ final class ValkeyReplicas {
                 rows.add(new FallbackRow<>(index, read.getRow(index), 0));
                 continue;
             }
-            Checkpoint checkpoint = findCheckpoint(getSlot(scope, ids[index]));
+            Checkpoint checkpoint = findCheckpoint(ValkeyKeys.getSlot(scope, ids[index]));
             if (checkpoint != null) {
                 indexesByCheckpoint
                         .computeIfAbsent(checkpoint, _ -> new ArrayList<>())
@@ -132,8 +125,7 @@ final class ValkeyReplicas {
     }
 
     private @Nullable Checkpoint findCheckpoint(int slot) {
-        String primaryId = findPrimaryId(slot);
-        Checkpoint checkpoint = primaryId == null ? null : checkpointsByPrimaryId.get(primaryId);
+        Checkpoint checkpoint = checkpointsByPrimaryId.get(shards.getPrimaryId(slot));
         return checkpoint != null && checkpoint.requestNanos - writeNanosBySlot.get(slot) >= 0 ? checkpoint : null;
     }
 
@@ -169,44 +161,25 @@ final class ValkeyReplicas {
         });
     }
 
-    private CompletableFuture<Boolean> requestCheckpoints(Map<String, List<RedisClusterNode>> replicasByPrimaryId) {
+    private CompletableFuture<Boolean> requestCheckpoints(Collection<Shard> replicatedShards) {
         // A primary that does not answer keeps its previous checkpoint.
-        return CompletableFuture.allOf(replicasByPrimaryId.entrySet().stream()
-                        .map(shard ->
-                                StoreFutures.startOperation(() -> requestCheckpoint(shard.getKey(), shard.getValue())))
-                        .toArray(CompletableFuture<?>[]::new))
+        return StoreFutures.combineAll(replicatedShards.stream()
+                        .map(shard -> StoreFutures.startOperation(() -> requestCheckpoint(shard))))
                 .handle((_, _) -> true);
     }
 
-    private CompletableFuture<Void> requestCheckpoint(String primaryId, List<RedisClusterNode> replicaNodes) {
+    private CompletableFuture<Void> requestCheckpoint(Shard shard) {
         long requestNanos = System.nanoTime();
-        var replicas = replicaNodes.stream()
-                .map(node -> ValkeyConnector.connectNode(cluster, node, ConnectionIntent.READ))
-                .toList();
-        return ValkeyConnector.connectNode(
-                        cluster, cluster.getPartitions().getPartitionByNodeId(primaryId), ConnectionIntent.WRITE)
+        var replicas = shard.replicas().stream().map(shards::connectReplica).toList();
+        return shards.connectPrimary(shard.primary())
                 .thenCompose(connection -> connection.async().info(ReplicationInfo.SECTION))
                 .thenApply(ReplicationInfo::parse)
                 .thenAccept(info -> {
                     if (info.primary()) {
-                        checkpointsByPrimaryId.put(primaryId, new Checkpoint(info, requestNanos, replicas));
+                        checkpointsByPrimaryId.put(
+                                shard.primary().getNodeId(), new Checkpoint(info, requestNanos, replicas));
                     }
                 })
-                .thenCompose(_ -> CompletableFuture.allOf(replicas.toArray(CompletableFuture<?>[]::new)));
-    }
-
-    private Map<String, List<RedisClusterNode>> groupReplicas() {
-        return cluster.getPartitions().stream()
-                .filter(node -> node.getSlaveOf() != null)
-                .collect(Collectors.groupingBy(RedisClusterNode::getSlaveOf, HashMap::new, Collectors.toList()));
-    }
-
-    private @Nullable String findPrimaryId(int slot) {
-        RedisClusterNode primary = cluster.getPartitions().getMasterBySlot(slot);
-        return primary == null ? null : primary.getNodeId();
-    }
-
-    private static int getSlot(Scope scope, long id) {
-        return SlotHash.getSlot(ValkeyKeys.encodeRowKey(scope, id));
+                .thenCompose(_ -> StoreFutures.combineAll(replicas.stream()));
     }
 }

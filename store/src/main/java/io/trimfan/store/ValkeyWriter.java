@@ -13,6 +13,7 @@ import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.StoreBackend.Commit;
 import io.trimfan.store.ValkeyConnector.Timeouts;
+import io.trimfan.store.ValkeyShards.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -43,12 +44,15 @@ final class ValkeyWriter implements AutoCloseable {
     private static final byte[] SCRIPT = loadScript();
 
     private final RedisClusterAsyncCommands<byte[], byte[]> connection;
+    private final @Nullable ValkeyShards shards;
     private final @Nullable AofSyncer aofSyncer;
     private final int rowsPerCommand;
     private boolean lastCommitFoundRows;
 
     ValkeyWriter(ValkeyConnector connector, @Nullable Path aofDirectory) {
-        connection = connector.openConnection(new Timeouts(TIMEOUT, TIMEOUT)).commands();
+        ValkeyConnector.Connection opened = connector.openConnection(new Timeouts(TIMEOUT, TIMEOUT));
+        connection = opened.commands();
+        shards = opened.shards();
         aofSyncer = aofDirectory == null ? null : new AofSyncer(aofDirectory);
         // In a cluster, all keys of a command must be in one hash slot.
         rowsPerCommand = connector.isCluster() ? 1 : ROWS_PER_COMMAND;
@@ -56,6 +60,20 @@ final class ValkeyWriter implements AutoCloseable {
 
     /** See {@link StoreBackend#applyChanges}. */
     Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
+        if (shards == null) {
+            return sendChanges(changes, layouts);
+        }
+        // If the topology changes meanwhile, a command may have gone to the old or to the new primary.
+        BitSet slots = ValkeyKeys.getSlots(changes);
+        Map<String, Shard> writtenShards = shards.getReplicatedShards(slots);
+        Commit commit = sendChanges(changes, layouts);
+        writtenShards.putAll(shards.getReplicatedShards(slots));
+        awaitResult(StoreFutures.combineAll(
+                writtenShards.values().stream().map(shard -> ReplicationWaiter.waitForShard(shards, shard, TIMEOUT))));
+        return commit;
+    }
+
+    private Commit sendChanges(List<RowChange> changes, LayoutCache layouts) {
         byte[] aliases = encodeAliases(storeLayouts(layouts.addLayouts(changes)), layouts);
         boolean insertFirst = !lastCommitFoundRows && areIndependentWrites(changes);
         List<CompletableFuture<List<Long>>> replies = Lists.partition(changes, rowsPerCommand).stream()
@@ -64,7 +82,7 @@ final class ValkeyWriter implements AutoCloseable {
         BitSet existed = new BitSet();
         int changeIndex = 0;
         // Even after a failure, no command of this commit may be sent during the next.
-        awaitResult(CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)));
+        awaitResult(StoreFutures.combineAll(replies.stream()));
         for (CompletableFuture<List<Long>> reply : replies) {
             for (long flag : reply.resultNow()) {
                 existed.set(changeIndex++, flag == 1);

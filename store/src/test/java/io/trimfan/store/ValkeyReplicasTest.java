@@ -14,8 +14,10 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,11 +104,10 @@ class ValkeyReplicasTest {
     }
 
     @Test
-    void replicaWithoutOwnDeletionIsNotUsedForThatRow() throws IOException {
-        // No checkpoint can follow the deletion.
+    void rowWrittenAfterTheCheckpointIsNotReadFromReplica() throws IOException {
+        // No checkpoint can follow the write, so nothing proves that the replica has it.
         assertThat(primary.runCommand("ACL SETUSER default -info")).isEqualTo("+OK");
-        stopReplication();
-        awaitResult(store.deleteEntities(CANDIDATE, new long[] {REPLICATED_IDS[0]}));
+        awaitResult(writeFirstRow());
         primary.killProcess();
 
         assertThat(fetchFallbackRows(REPLICATED_IDS))
@@ -117,8 +118,7 @@ class ValkeyReplicasTest {
 
     @Test
     void ownWriteIsReadFromReplicaThatHasIt() throws IOException {
-        long revision =
-                awaitResult(store.writeRows(CANDIDATE, createWrites(REPLICATED_IDS[0], 1, createGroup("tags"))))[0];
+        long revision = awaitResult(writeFirstRow())[0];
         replica.waitUntilReplicated(primary);
         primary.sendSignal("STOP");
 
@@ -149,6 +149,66 @@ class ValkeyReplicasTest {
         assertThat(fetchFallbackRows(REPLICATED_IDS))
                 .hasSameSizeAs(REPLICATED_IDS)
                 .allMatch(answer -> answer.lagNanos() == 0);
+    }
+
+    @Test
+    void writeToDeposedPrimaryIsNotAcknowledged() throws IOException {
+        // After a commit that finds rows, the next takes a single round trip.
+        awaitResult(writeFirstRow());
+        long otherId = LongStream.range(100, 200)
+                .filter(id -> !isReplicated(id))
+                .findFirst()
+                .orElseThrow();
+        primary.sendSignal("STOP");
+        CompletableFuture<long[]> write = store.writeRows(
+                CANDIDATE,
+                LongStream.of(REPLICATED_IDS[0], otherId)
+                        .mapToObj(id -> new EntityWrite(id, List.of(createGroup("tags"))))
+                        .toList());
+        await().atMost(ValkeyServer.TIMEOUT)
+                .pollInterval(Duration.ofMillis(10))
+                .until(() -> awaitResult(store.fetchRows(CANDIDATE, new long[] {otherId}))[0] != null);
+        assertThat(replica.runCommand("CLUSTER FAILOVER TAKEOVER")).isEqualTo("+OK");
+        String replicaId = replica.runCommand("CLUSTER MYID");
+        cluster.getPrimaries().getLast().waitForReply("CLUSTER REPLICAS " + replicaId, "*0");
+        primary.sendSignal("CONT");
+
+        // The old primary may also learn of the failover first, and redirect the write.
+        long[] acknowledged = write.exceptionally(_ -> new long[0]).join();
+        primary.waitUntilReplicated(replica);
+        try (FeatureStore reader = FeatureStore.open(replica.getUri())) {
+            long storedRevision = awaitResult(reader.fetchRows(CANDIDATE, REPLICATED_IDS))[0].getRevision();
+            assertThat(Arrays.stream(acknowledged).limit(1)).isSubsetOf(storedRevision);
+        }
+    }
+
+    @Test
+    void writeWaitsForConnectedReplica() throws IOException {
+        replica.sendSignal("STOP");
+        CompletableFuture<long[]> write = writeFirstRow();
+
+        await().during(Duration.ofSeconds(3))
+                .atMost(ValkeyServer.TIMEOUT)
+                .failFast(write::isDone)
+                .until(() -> !write.isDone());
+        replica.sendSignal("CONT");
+        assertThat(write).succeedsWithin(ValkeyServer.TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"STOP", "KILL"})
+    void writeSucceedsWithoutFailedReplica(String signal) throws IOException {
+        for (ValkeyServer server : cluster.getPrimaries()) {
+            assertThat(server.runCommand("CONFIG SET cluster-node-timeout 4000"))
+                    .isEqualTo("+OK");
+        }
+        replica.sendSignal(signal);
+
+        assertThat(writeFirstRow()).succeedsWithin(ValkeyServer.TIMEOUT);
+    }
+
+    private CompletableFuture<long[]> writeFirstRow() {
+        return store.writeRows(CANDIDATE, createWrites(REPLICATED_IDS[0], 1, createGroup("tags")));
     }
 
     private void stopReplication() throws IOException {
