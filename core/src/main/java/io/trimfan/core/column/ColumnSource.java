@@ -7,4 +7,13 @@ public interface ColumnSource {
 
     /** Appends the presence bits and the values of the columns, in the given order. */
     void writeColumns(int[] columns, PayloadWriter writer);
+
+    /** Implements {@link #getValueSize} for a source that stores the value size of each column. */
+    static long sumSizes(int[] sizeByColumn, int[] columns) {
+        long size = 0;
+        for (int column : columns) {
+            size += sizeByColumn[column];
+        }
+        return size;
+    }
 }

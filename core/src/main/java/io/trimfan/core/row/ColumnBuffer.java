@@ -57,11 +57,7 @@ final class ColumnBuffer implements ColumnSource {
 
     @Override
     public long getValueSize(int[] columns) {
-        long size = 0;
-        for (int index : columns) {
-            size += valueSizes[index];
-        }
-        return size;
+        return ColumnSource.sumSizes(valueSizes, columns);
     }
 
     @Override

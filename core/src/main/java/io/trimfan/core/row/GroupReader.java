@@ -79,11 +79,7 @@ public final class GroupReader implements ColumnSource {
 
     @Override
     public long getValueSize(int[] columns) {
-        long size = 0;
-        for (int index : columns) {
-            size += sizes[index];
-        }
-        return size;
+        return ColumnSource.sumSizes(sizes, columns);
     }
 
     @Override
