@@ -1,5 +1,6 @@
 package io.trimfan.core.reuse;
 
+import static io.trimfan.core.NativeFunctions.linkFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -8,7 +9,6 @@ import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
@@ -39,11 +39,6 @@ final class HugePages {
         }
         callFunction(MADVISE, address, roundedSize, MADV_HUGEPAGE);
         return address.reinterpret(size, arena, memory -> callFunction(FREE, memory));
-    }
-
-    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }
 
     @CanIgnoreReturnValue

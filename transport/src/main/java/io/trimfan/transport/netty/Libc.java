@@ -1,5 +1,6 @@
 package io.trimfan.transport.netty;
 
+import static io.trimfan.core.NativeFunctions.linkFunction;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -59,11 +60,5 @@ final class Libc {
             throw new IOException("%s failed with errno=%d".formatted(name, callState.get(JAVA_INT, 0)));
         }
         return result;
-    }
-
-    @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
-    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
 }
