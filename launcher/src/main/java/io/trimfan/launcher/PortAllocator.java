@@ -31,14 +31,14 @@ final class PortAllocator implements AutoCloseable {
     private static final int BLOCK_SIZE = 64;
     private static final int BLOCK_COUNT = 300;
 
-    private final List<Integer> blockStarts = listBlockStarts(readFirstEphemeralPort());
+    private final Iterator<Integer> untriedBlockStarts =
+            listBlockStarts(readFirstEphemeralPort()).iterator();
     private final List<ServerSocket> reservations = new ArrayList<>();
     private final Queue<Integer> freePorts = new ArrayDeque<>();
 
     int allocatePort() {
-        Iterator<Integer> blocks = blockStarts.iterator();
-        while (freePorts.isEmpty() && blocks.hasNext()) {
-            tryReserveBlock(blocks.next());
+        while (freePorts.isEmpty() && untriedBlockStarts.hasNext()) {
+            tryReserveBlock(untriedBlockStarts.next());
         }
         if (freePorts.isEmpty()) {
             throw new TrimfanException(
