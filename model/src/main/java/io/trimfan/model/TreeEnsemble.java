@@ -25,6 +25,9 @@ public record TreeEnsemble(
         List<TreeNode> trees,
         Link link)
         implements Model {
+    /** Importers refuse a model with more splits and leaves. */
+    public static final int MAX_NODE_COUNT = 8_000_000;
+
     public TreeEnsemble {
         inputs = List.copyOf(inputs);
         trees = List.copyOf(trees);

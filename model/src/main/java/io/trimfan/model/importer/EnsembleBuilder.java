@@ -34,7 +34,6 @@ import java.util.stream.IntStream;
  * {@link #build} renumbers.
  */
 final class EnsembleBuilder {
-    static final int MAX_NODE_COUNT = 8_000_000;
     static final int MAX_CATEGORY_COUNT = 20_000_000;
 
     private record ColumnInput(String columnName, InputEncoding encoding) {}
@@ -69,8 +68,9 @@ final class EnsembleBuilder {
             throw new TrimfanException(
                     Code.TOO_LARGE, "depth exceeds the limit of %d; train with max_depth", TreeNode.MAX_DEPTH);
         }
-        if (++nodeCount > MAX_NODE_COUNT) {
-            throw new TrimfanException(Code.TOO_LARGE, "model exceeds the limit of %d nodes", MAX_NODE_COUNT);
+        if (++nodeCount > TreeEnsemble.MAX_NODE_COUNT) {
+            throw new TrimfanException(
+                    Code.TOO_LARGE, "model exceeds the limit of %d nodes", TreeEnsemble.MAX_NODE_COUNT);
         }
     }
 

@@ -27,6 +27,10 @@ final class ScanTrees {
     /** The split is no {@link BitsComparison}. A predicate on the decoded value tells whether a row matches. */
     static final int USES_PREDICATE = 1 << 9;
 
+    /**
+     * Leaves 22 bits for the input index. With constant leaves only splits read inputs, and splits are fewer than half
+     * of {@link TreeEnsemble#MAX_NODE_COUNT}.
+     */
     private static final int INPUT_SHIFT = 10;
 
     /** Larger groups have longer lists, but need more scratch memory. At most {@link RowSets#MAX_ROW_COUNT}. */

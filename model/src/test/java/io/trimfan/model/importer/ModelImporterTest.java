@@ -4,6 +4,7 @@ import static io.trimfan.model.importer.ImportAssertions.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.testing.ModelFixture;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -61,8 +62,8 @@ class ModelImporterTest {
     @Test
     void enforcesNodeAndCategoryLimits() {
         EnsembleBuilder builder = new EnsembleBuilder();
-        IntStream.range(0, EnsembleBuilder.MAX_NODE_COUNT).forEach(node -> builder.visitNode(node, 0));
-        assertThatThrownBy(() -> builder.visitNode(EnsembleBuilder.MAX_NODE_COUNT, 0))
+        IntStream.range(0, TreeEnsemble.MAX_NODE_COUNT).forEach(node -> builder.visitNode(node, 0));
+        assertThatThrownBy(() -> builder.visitNode(TreeEnsemble.MAX_NODE_COUNT, 0))
                 .hasMessageContaining("nodes");
 
         assertThat(builder.collectCategories(IntStream.generate(() -> 1).limit(EnsembleBuilder.MAX_CATEGORY_COUNT)))

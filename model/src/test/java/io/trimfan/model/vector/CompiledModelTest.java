@@ -1,5 +1,6 @@
 package io.trimfan.model.vector;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
@@ -30,6 +31,7 @@ import io.trimfan.model.tree.TreeInput;
 import io.trimfan.model.tree.TreeNode;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -233,6 +235,29 @@ class CompiledModelTest implements FeatureProviders {
 
         assertEqualsReference(
                 ensemble, CompiledModel.compile(ensemble, TreeAlgorithm.SCAN), List.of(Input.of(HALF_SIGNATURE, rows)));
+    }
+
+    @Example
+    void scansHighestInputIndexWithinNodeLimit() {
+        Feature vector = Catalog.parse("""
+                {"features": [{"name": "v", "scope": "candidate", "type": "int32", "dimension": 2}]}""".getBytes(UTF_8)).getFeatures().getFirst();
+        Signature signature = Signature.of(List.of(vector));
+        int lastInputIndex = TreeEnsemble.MAX_NODE_COUNT / 2 - 1;
+        List<TreeInput> inputs = new ArrayList<>(
+                Collections.nCopies(lastInputIndex, new TreeInput(0, 0, InputEncoding.Numeric.IDENTITY)));
+        inputs.add(new TreeInput(0, 1, InputEncoding.Numeric.IDENTITY));
+        TreeNode tree = new TreeNode.NumericSplit(lastInputIndex, 0, false, new TreeNode.Leaf(1), new TreeNode.Leaf(2));
+        TreeEnsemble ensemble = new TreeEnsemble(signature, Precision.FLOAT64, inputs, 0, List.of(tree), Link.IDENTITY);
+        ColumnBatch batch = PayloadBuilder.buildBatch(
+                signature,
+                List.of(
+                        Map.of("v", FeatureValue.ofLongs(vector, 5, -5)),
+                        Map.of("v", FeatureValue.ofLongs(vector, -5, 5))));
+        float[] scores = new float[2];
+
+        CompiledModel.compile(ensemble, TreeAlgorithm.SCAN).createScorer().scoreBatch(batch, scores);
+
+        assertThat(scores).containsExactly(1, 2);
     }
 
     @Example
