@@ -15,6 +15,8 @@ final class SimulatedProcess implements Scheduler {
     final String name;
     final List<SimulatedLink> links = new ArrayList<>();
     long sendDelayMillis;
+    /** Delays every scheduled task, as an event loop that is short of CPU does. */
+    long timerDelayMillis;
     /** Limits the bandwidth of all that the process sends, unless it is null. */
     SimulatedUplink uplink;
 
@@ -81,7 +83,7 @@ final class SimulatedProcess implements Scheduler {
     @Override
     public ScheduledTask schedule(long delayNanos, Runnable task) {
         AtomicBoolean cancelled = new AtomicBoolean();
-        runAt(events.getNanoTime() + delayNanos, () -> {
+        runAt(events.getNanoTime() + delayNanos + MILLISECONDS.toNanos(timerDelayMillis), () -> {
             if (!cancelled.get()) {
                 task.run();
             }

@@ -1,12 +1,12 @@
 package io.trimfan.systemtest.simulation;
 
-import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.root.fetch.RowSource;
 import java.io.IOException;
@@ -27,6 +27,8 @@ final class SimulatedStore implements RowSource {
     private record Key(Scope scope, long id) {}
 
     boolean available = true;
+    /** Whether every fetch hangs. An unavailable store fails half of them at once. */
+    boolean stalled;
 
     private final EventQueue events;
     private final RandomGenerator random;
@@ -85,12 +87,12 @@ final class SimulatedStore implements RowSource {
 
     @Override
     public RowFetch startFetch(Scope scope, long[] ids) {
-return RowFetch.of(fetchRows(scope, ids));
-}
+        return RowFetch.of(fetchRows(scope, ids));
+    }
 
-private CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {
-        if (!available) {
-            return random.nextBoolean()
+    private CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {
+        if (stalled || !available) {
+            return stalled || random.nextBoolean()
                     ? stalledFetch
                     : CompletableFuture.failedFuture(new IOException("the store is down"));
         }
