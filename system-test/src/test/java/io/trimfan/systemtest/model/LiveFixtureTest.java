@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Floats;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.launcher.NodeRole;
 import io.trimfan.model.testing.ModelFixture;
 import io.trimfan.systemtest.Cli;
 import io.trimfan.systemtest.TestCluster;
@@ -53,11 +52,7 @@ class LiveFixtureTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.start(
-                1,
-                spec -> spec.replicaCount(1)
-                        .addArguments(NodeRole.ROOT, "--warm-up=off")
-                        .addArguments(NodeRole.LEAF, "--warm-up=off"));
+        cluster = TestCluster.start(1, spec -> spec.replicaCount(1));
         Map<Signature, String> groupByCatalog =
                 new HashMap<>(Map.of(UNNAMED_FIXTURE.readCatalog().getUnionSignature(), "f"));
         for (ModelFixture fixture : ModelFixture.listSupportedFixtures()) {

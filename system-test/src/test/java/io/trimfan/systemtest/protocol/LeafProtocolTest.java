@@ -49,11 +49,7 @@ class LeafProtocolTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.start(
-                2,
-                spec -> spec.replicaCount(1)
-                        .addArguments(NodeRole.ROOT, "--warm-up=off")
-                        .addArguments(NodeRole.LEAF, "--warm-up=off"));
+        cluster = TestCluster.start(2, spec -> spec.replicaCount(1));
         Node node = cluster.getProcesses().getNode(LEAF);
         proxy = new FrameProxy(node.address().getPort());
         cluster.getProcesses().stopNode(LEAF);
