@@ -53,6 +53,35 @@ scarce. On a quiet machine Shenandoah may be the better choice; that is not meas
 
 Roots have since moved to G1, because the cache now keeps its rows in slabs that G1 never copies.
 
+## Limiting warm-ups
+
+Warm-ups ended after 8 s (leaf) or 10 s (root) of wall-clock time, so a node on a busy machine became ready while still
+cold. Leaves without row reuse made up for that with an extra pass of frames. `WarmUpBudget` now counts the process's CPU
+time, and the extra pass is gone. A root counts only scored calls: 3 to 8% of its warm-up calls are refused.
+
+| | CPU s for all calls, measured | CPU limit, s | Timeout, s | Enclosing timeout |
+| --- | --- | --- | --- | --- |
+| Leaf | 5 to 7; 5.5 to 9 with the main job's models | 12 | 30 | 60 s for a first `model deploy`, which also waits for the scorer's warm-up |
+| Root | 44 to 60 or more | 15 per core, at most 60 | 60 | 3 minutes in the launcher, 5 in the Kubernetes startup probe |
+
+The timeout includes the wait for an idle compiler. Cells list every run, pinned to otherwise idle cores of the shared machine.
+
+| One root and | Cores | Wall-clock limits | CPU limits, root 60 s | **CPU limits, root 15 s per core** |
+| --- | --- | --- | --- | --- |
+| 8 leaves: `cluster start`, s | 2 | 63, 58 | 64, 54 | 49, 47 |
+| 8 leaves: first `model deploy`, s | 2 | 22, 20 | 26, 40 | 27, 34 |
+| 1 leaf: `cluster start`, s | 2 | 34, 26 | 47 | 32, 30 |
+| 1 leaf: first `model deploy`, s | 2 | 5.0, 4.1 | 6.6 | 5.1, 5.9 |
+| 4 leaves: the whole `demo`, s | 2 | 72, 75, 72, 73 | 93, 94 | 68, 72 |
+| 1 leaf: `cluster start`, s | 12 | 25 | 20 | same limits |
+| 1 leaf: first `model deploy`, s | 12 | 4.2 | 8.2 | same limits |
+| 14 leaves with the main job's models: leaf CPU ms per request | 4 | 3.7, 6.0 | 4.3, 3.7 | same limits |
+
+- A root's full warm-up takes 30 s on two cores, which made the demo 20 s slower. So its limit depends on the core count.
+- The work of the extra pass moved from a leaf's start to its first deployment.
+- With 14 leaves on four cores, 6 of 28 leaf warm-ups reached the timeout, after 7.6 to 8.4 CPU s. A longer timeout would
+  endanger the deployment's.
+
 ## Ports
 
 | Option | Problem |

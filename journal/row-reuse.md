@@ -63,7 +63,8 @@ Three alternating runs of `microbench/row-reuse/run-workload` on loopback, measu
 
 **Skipping the warm-up.** A leaf cannot know what its roots will do, so it takes their `--row-reuse` setting. Skipping it for
 every leaf on loopback had been wrong for `--row-reuse on`. Simply leaving the step out was wrong too: it also warmed the
-socket path, and on a busy machine the later warm-up, which has time limits, did not make up for it. Such leaves now exchange plain frames instead.
+socket path, and on a busy machine the later warm-up, which had wall-clock limits, did not make up for it. Such leaves exchanged plain frames instead,
+until warm-ups were [limited by CPU time](process-start-up.md#limiting-warm-ups).
 Leaf CPU per plain request, with 14 leaves on four cores:
 
 | Warm-up at start-up | Reuse | None | Plain frames |

@@ -75,8 +75,6 @@ public final class LeafServer implements AutoCloseable {
         });
         if (node.warmUp() && options.expectsRowReuse()) {
             LeafWarmUp.warmUpRowReuse();
-        } else if (node.warmUp()) {
-            LeafWarmUp.warmUpTransport();
         }
         logger.info("Reading the registry at {}", node.registry());
         ModelManager manager = createdManager.join();

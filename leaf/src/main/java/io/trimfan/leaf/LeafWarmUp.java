@@ -24,6 +24,7 @@ import io.trimfan.core.reuse.ReuseWarmUp;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.JitCompiler;
 import io.trimfan.node.Metrics;
+import io.trimfan.node.WarmUpBudget;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
@@ -55,7 +56,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends frames to a private session over loopback, so that the JIT compiles the path from the socket to the scorer. */
 final class LeafWarmUp implements LinkListener {
-    private static final int START_UP_FRAME_COUNT = 2_000;
+    private static final int REUSE_FRAME_COUNT = 2_000;
     /** Past C2's threshold of 5,000 calls, also for methods that were deoptimized on the way. */
     private static final int PLAIN_FRAME_COUNT = 12_000;
 
@@ -63,14 +64,16 @@ final class LeafWarmUp implements LinkListener {
     /** Too large for one read. */
     private static final int FRAGMENTED_PAYLOAD_SIZE = 1_100_000;
     /** Ends the frames early for a model that is slow to score. */
-    private static final Duration MAX_DURATION = Duration.ofSeconds(8);
+    private static final Duration MAX_CPU_TIME = Duration.ofSeconds(12);
+    /** A leaf's first deployment waits for a warm-up, and by default times out after 60 s. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private static final String NAME = "warm-up";
     private static final LeafIdentity IDENTITY = new LeafIdentity(NAME, NAME, NAME);
     private static final Signature SIGNATURE = Signature.of(List.of(Feature.of("x", Scope.CONTEXT, ValueType.INT32)));
     private static final String MODEL = """
             {"format": "linear", "bias": 0, "terms": [{"feature": "x", "weight": 1}]}""";
-    private static final LoadedModel MINIMAL_MODEL =
+    static final LoadedModel MINIMAL_MODEL =
             LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE));
 
     private final LoadedModel model;
@@ -83,7 +86,7 @@ final class LeafWarmUp implements LinkListener {
 
     private boolean announced;
 
-    private LeafWarmUp(LoadedModel model, Signature unionSignature, List<Message> frames) {
+    LeafWarmUp(LoadedModel model, Signature unionSignature, List<Message> frames) {
         this.model = model;
         this.unionSignature = unionSignature;
         this.frames = Iterators.cycle(frames);
@@ -99,13 +102,9 @@ final class LeafWarmUp implements LinkListener {
             frames.add(new CacheQuery(0, union.getId(), copyPayload(request.query())));
             frames.add(createRequest(union, true, request.rowCount(), request.payload()));
         }
-        new LeafWarmUp(MINIMAL_MODEL, union, frames).sendFrames(START_UP_FRAME_COUNT);
-    }
-
-    /** Replaces {@link #warmUpRowReuse}. On a busy machine, {@link #warmUpScoring} alone is too short. */
-    static void warmUpTransport() {
-        new LeafWarmUp(MINIMAL_MODEL, SIGNATURE, List.of(generateRequest(SIGNATURE, 100, 0)))
-                .sendFrames(START_UP_FRAME_COUNT);
+        WarmUpBudget budget = WarmUpBudget.start(MAX_CPU_TIME, TIMEOUT);
+        new LeafWarmUp(MINIMAL_MODEL, union, frames).sendFrames(REUSE_FRAME_COUNT, budget);
+        budget.logUsage("row reuse");
     }
 
     /** Runs with the leaf's first model, because code compiled for another kind of scorer would be discarded. */
@@ -124,12 +123,14 @@ final class LeafWarmUp implements LinkListener {
                 0,
                 0,
                 Payload.create(FRAGMENTED_PAYLOAD_SIZE, _ -> {})));
+        WarmUpBudget budget = WarmUpBudget.start(MAX_CPU_TIME, TIMEOUT);
         // The second session's handshake and first frames are then profiled too, as a real connection's will be.
-        new LeafWarmUp(model, signature, frames).sendFrames(PLAIN_FRAME_COUNT / 8);
-        new LeafWarmUp(model, signature, frames).sendFrames(PLAIN_FRAME_COUNT);
+        new LeafWarmUp(model, signature, frames).sendFrames(PLAIN_FRAME_COUNT / 8, budget);
+        new LeafWarmUp(model, signature, frames).sendFrames(PLAIN_FRAME_COUNT, budget);
+        budget.logUsage("scoring");
     }
 
-    private void sendFrames(int frameCount) {
+    void sendFrames(int frameCount, WarmUpBudget budget) {
         MeterRegistry meters = Metrics.createRegistry();
         try (RowAssembler rows = new RowAssembler(ReuseWarmUp.CACHE_CAPACITY, meters);
                 EventLoops eventLoops = new EventLoops(NAME, 1)) {
@@ -148,14 +149,13 @@ final class LeafWarmUp implements LinkListener {
             new NettyConnector(scheduler, null, null).connect("127.0.0.1:" + port, this);
             waitForLeaf();
 
-            long deadlineNanos = System.nanoTime() + MAX_DURATION.toNanos();
-            for (int index = 0; index < frameCount && System.nanoTime() - deadlineNanos < 0; index++) {
+            for (int index = 0; index < frameCount && !budget.isExhausted(); index++) {
                 exchangeFrame();
                 if (index % FRAMES_PER_ROLLOUT == 0) {
                     rollOutAndBack();
                 }
             }
-            JitCompiler.waitUntilIdle(this::exchangeFrame);
+            JitCompiler.waitUntilIdle(this::exchangeFrame, budget);
         }
     }
 
@@ -212,7 +212,7 @@ final class LeafWarmUp implements LinkListener {
         events.add(false);
     }
 
-    private static Message generateRequest(Signature signature, int rowCount, double nullFraction) {
+    static Message generateRequest(Signature signature, int rowCount, double nullFraction) {
         ColumnBatch batch = PayloadBuilder.buildBatch(
                 signature, new RandomValues(1, nullFraction).generateRows(signature, rowCount));
         return createRequest(signature, false, rowCount, batch.getSegment());

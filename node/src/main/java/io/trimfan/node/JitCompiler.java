@@ -19,13 +19,13 @@ public final class JitCompiler {
 
     private JitCompiler() {}
 
-    /** Repeats {@code call} at a low rate until the compiler is idle, or until a timeout. */
-    public static void waitUntilIdle(Runnable call) {
+    /** Repeats {@code call} at a low rate until the compiler is idle, or until its own or {@code budget}'s timeout. */
+    public static void waitUntilIdle(Runnable call, WarmUpBudget budget) {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         boolean idle = compiler == null; // With -Xint.
 
-        while (!idle && System.nanoTime() - deadlineNanos < 0) {
+        while (!idle && !budget.isTimedOut() && System.nanoTime() - deadlineNanos < 0) {
             Duration startCpuTime = getProcessCpuTime();
             long startCompilationMillis = compiler.getTotalCompilationTime();
             for (int index = 0; index < CALLS_PER_WINDOW; index++) {
@@ -37,7 +37,7 @@ public final class JitCompiler {
         }
     }
 
-    private static Duration getProcessCpuTime() {
+    static Duration getProcessCpuTime() {
         return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     }
 }

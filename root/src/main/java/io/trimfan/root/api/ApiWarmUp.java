@@ -1,7 +1,7 @@
 package io.trimfan.root.api;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.linecorp.armeria.client.BlockingWebClient;
 import com.linecorp.armeria.client.ClientFactory;
 import com.linecorp.armeria.client.Endpoint;
@@ -21,6 +21,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.JitCompiler;
 import io.trimfan.node.Role;
+import io.trimfan.node.WarmUpBudget;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoringService;
@@ -32,19 +33,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** Loads and JIT-compiles the client API's request path, so that a root's first real calls meet their deadlines. */
 public final class ApiWarmUp {
     private static final int MAX_CALL_COUNT = 12_000;
     private static final int CALLER_COUNT = 3;
-    private static final Duration MAX_DURATION = Duration.ofSeconds(10);
-    private static final Duration MAX_REFUSAL_DURATION = Duration.ofMillis(1500);
+    /** Enough for all calls with 4 cores or more. With fewer, that would delay the start too long. */
+    private static final Duration MAX_CPU_TIME =
+            Duration.ofSeconds(15).multipliedBy(Math.min(4, Runtime.getRuntime().availableProcessors()));
+
+    private static final Duration MAX_REFUSAL_CPU_TIME = MAX_CPU_TIME.dividedBy(10);
+    /** The launcher waits 3 minutes for a node, and the Kubernetes startup probe 5. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private static final Duration REFUSAL_TIMEOUT = TIMEOUT.dividedBy(4);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
     private static final int GRPC_CALLS_PER_JSON_CALL = 15;
 
     /** Several HTTP/2 frames, like a large request. */
     private static final int REFUSED_BODY_LENGTH = 40_000;
+
+    private interface Call {
+        /** Returns whether the call counts toward the warm-up. */
+        @CanIgnoreReturnValue
+        boolean sendRequest();
+    }
 
     private ApiWarmUp() {}
 
@@ -54,6 +69,13 @@ public final class ApiWarmUp {
      * fails.
      */
     public static void warmUp(ScoringService service, List<ScoreQuery> queries) {
+        WarmUpBudget budget = WarmUpBudget.start(MAX_CPU_TIME, TIMEOUT);
+        warmUp(service, queries, MAX_CALL_COUNT, budget);
+        budget.logUsage("the client API");
+    }
+
+    /** Sends calls until {@code callCount} are scored or {@code budget} is exhausted. */
+    static void warmUp(ScoringService service, List<ScoreQuery> queries, int callCount, WarmUpBudget budget) {
         Credentials credentials = Credentials.generate(null);
         MeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         ApiMethod method = ApiServer.createScoreMethod(new ScoreHandler(service, () -> true, registry));
@@ -74,17 +96,19 @@ public final class ApiWarmUp {
                         .add(GrpcHeaderNames.GRPC_TIMEOUT, TimeUnit.MICROSECONDS.convert(CALL_TIMEOUT) + "u")
                         .build();
                 HttpData refusedBody = HttpData.wrap(new byte[REFUSED_BODY_LENGTH]);
-                List<Runnable> calls = new ArrayList<>();
+                List<Call> calls = new ArrayList<>();
                 for (ScoreQuery query : queries) {
                     HttpData grpcBody = GrpcCodec.frameMessage(ScoreRequests.toProtobuf(query));
                     byte[] jsonBody = ScoreRequests.toJson(query);
-                    calls.add(() -> checkResponse(jsonClient.post(method.jsonPath(), jsonBody)));
+                    calls.add(() -> checkScored(jsonClient.post(method.jsonPath(), jsonBody)));
                     calls.addAll(Collections.nCopies(
-                            GRPC_CALLS_PER_JSON_CALL, () -> checkResponse(grpcClient.execute(grpcHeaders, grpcBody))));
+                            GRPC_CALLS_PER_JSON_CALL, () -> checkScored(grpcClient.execute(grpcHeaders, grpcBody))));
                 }
-                warmUpRefusals(service, () -> grpcClient.execute(grpcHeaders, refusedBody));
-                repeatCalls(calls, MAX_DURATION);
-                JitCompiler.waitUntilIdle(calls.get(1));
+                warmUpRefusals(service, callCount, () -> grpcClient.execute(grpcHeaders, refusedBody));
+                // Loads the classes of both protocols, even if the budget is exhausted.
+                calls.subList(0, 2).forEach(Call::sendRequest);
+                repeatCalls(calls, callCount, budget);
+                JitCompiler.waitUntilIdle(calls.get(1)::sendRequest, budget);
             } finally {
                 // Waiting would add the two-second quiet period of the client's event loop to the root's start.
                 var _ = factory.closeAsync();
@@ -93,7 +117,7 @@ public final class ApiWarmUp {
     }
 
     // Overload arrives suddenly, and interpreted refusals would stall the admitted calls on the same threads.
-    private static void warmUpRefusals(ScoringService service, Runnable call) {
+    private static void warmUpRefusals(ScoringService service, int callCount, Runnable call) {
         List<Permit> permits = new ArrayList<>();
         for (Permit permit = service.tryAdmit(); permit != null; permit = service.tryAdmit()) {
             permits.add(permit);
@@ -101,24 +125,31 @@ public final class ApiWarmUp {
                 break;
             }
         }
-        repeatCalls(List.of(call), MAX_REFUSAL_DURATION);
+        Call countedCall = () -> {
+            call.run();
+            return true;
+        };
+        // The first call loads classes, which must not exhaust the refusals' budget.
+        call.run();
+        repeatCalls(List.of(countedCall), callCount, WarmUpBudget.start(MAX_REFUSAL_CPU_TIME, REFUSAL_TIMEOUT));
         permits.forEach(Permit::release);
     }
 
-    private static void repeatCalls(List<Runnable> calls, Duration maxDuration) {
-        // The first call of each protocol loads its classes, however long that takes.
-        calls.stream().limit(2).forEach(Runnable::run);
-        Stopwatch stopwatch = Stopwatch.createStarted();
+    /** Cycles through {@code calls} until {@code callCount} have returned true or {@code budget} is exhausted. */
+    private static void repeatCalls(List<Call> calls, int callCount, WarmUpBudget budget) {
+        AtomicInteger nextIndex = new AtomicInteger();
+        AtomicInteger successCount = new AtomicInteger();
+        Runnable caller = () -> {
+            while (successCount.get() < callCount && !budget.isExhausted()) {
+                if (calls.get(nextIndex.getAndIncrement() % calls.size()).sendRequest()) {
+                    successCount.incrementAndGet();
+                }
+            }
+        };
         // Concurrent calls also take the contended branches, which C2 would omit otherwise.
-        try (ExecutorService callers = Executors.newFixedThreadPool(CALLER_COUNT)) {
-            CompletableFuture.allOf(IntStream.range(0, MAX_CALL_COUNT)
-                            .mapToObj(index -> CompletableFuture.runAsync(
-                                    () -> {
-                                        if (stopwatch.elapsed().compareTo(maxDuration) < 0) {
-                                            calls.get(index % calls.size()).run();
-                                        }
-                                    },
-                                    callers))
+        try (ExecutorService executor = Executors.newFixedThreadPool(CALLER_COUNT)) {
+            CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(caller, executor))
+                            .limit(CALLER_COUNT)
                             .toArray(CompletableFuture<?>[]::new))
                     .join();
         }
@@ -135,13 +166,15 @@ public final class ApiWarmUp {
                 .blocking();
     }
 
-    // A gRPC error has status 200 and no content. Concurrent calls may be refused, since a cold root is slow.
-    private static void checkResponse(AggregatedHttpResponse response) {
+    /** Returns false for a refused call, which is normal while a root is cold. Throws if the call failed. */
+    private static boolean checkScored(AggregatedHttpResponse response) {
         boolean refused = response.status().equals(HttpStatus.TOO_MANY_REQUESTS)
                 || response.headers().containsInt(GrpcHeaderNames.GRPC_STATUS, Status.Code.RESOURCE_EXHAUSTED.value());
+        // A gRPC error has status 200 and no content.
         if (!refused && (!response.status().isSuccess() || response.content().isEmpty())) {
             throw new IllegalStateException(
                     "a warm-up call failed: " + response.headers() + " " + response.contentUtf8());
         }
+        return !refused;
     }
 }

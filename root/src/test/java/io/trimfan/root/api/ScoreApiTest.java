@@ -251,32 +251,6 @@ class ScoreApiTest extends AbstractApiTest {
         assertThat(closer.join(TIMEOUT)).isTrue();
     }
 
-    @Test
-    void warmUpCallsServiceThatIsNotReady() {
-        api.service.ready = false;
-        ApiWarmUp.warmUp(
-                api.service,
-                List.of(new ScoreQuery(5, new long[] {6}, InlineFeatures.NONE, TIMEOUT, List.of(), List.of())));
-
-        assertThat(api.service.queries)
-                .hasSizeGreaterThan(1)
-                .extracting(ScoreQuery::userId)
-                .containsOnly(5L);
-    }
-
-    @Test
-    void warmUpToleratesRefusals() {
-        api.service.responder = query -> {
-            api.service.overloaded = true;
-            return CompletableFuture.completedFuture(FakeScoringService.createResult(query));
-        };
-        ApiWarmUp.warmUp(
-                api.service,
-                List.of(new ScoreQuery(5, new long[] {6}, InlineFeatures.NONE, TIMEOUT, List.of(), List.of())));
-
-        assertThat(api.service.queries).hasSize(1);
-    }
-
     private Future<ScoreResponse> startCall(ScoreRequest request) {
         return ScoringGrpc.newFutureStub(api.channel).withDeadlineAfter(TIMEOUT).score(request);
     }

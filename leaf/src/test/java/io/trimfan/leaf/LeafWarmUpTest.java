@@ -1,0 +1,72 @@
+package io.trimfan.leaf;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.node.WarmUpBudget;
+import io.trimfan.transport.Link;
+import io.trimfan.transport.Message;
+import io.trimfan.transport.Scheduler;
+import io.trimfan.transport.netty.EventLoops;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+// The warm-up's wait is not interruptible.
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LeafWarmUpTest {
+    private static final Signature SIGNATURE = LeafWarmUp.MINIMAL_MODEL.getSignature();
+
+    @Test
+    void failsIfConnectionClosesWhileItWaitsForAnswer() {
+        // A leaf closes a connection on which it receives a Withdrawal.
+        assertWarmUpFails(createWarmUp(new Message.Withdrawal()));
+    }
+
+    @Test
+    void failsIfConnectionClosesWhileItIsNotWaiting() {
+        LeafWarmUp warmUp = createWarmUp(LeafWarmUp.generateRequest(SIGNATURE, 1, 0));
+        try (EventLoops eventLoops = new EventLoops("test", 1)) {
+            warmUp.onOpen(new DiscardingLink(eventLoops.getSchedulers().getFirst()));
+            warmUp.onMessage(new Message.Announcement("model", "1", SIGNATURE), 0);
+            warmUp.onClose(null);
+
+            assertWarmUpFails(warmUp);
+        }
+    }
+
+    private static LeafWarmUp createWarmUp(Message frame) {
+        return new LeafWarmUp(LeafWarmUp.MINIMAL_MODEL, SIGNATURE, List.of(frame));
+    }
+
+    private static void assertWarmUpFails(LeafWarmUp warmUp) {
+        WarmUpBudget budget = WarmUpBudget.start(Duration.ofMinutes(1), Duration.ofMinutes(1));
+        assertThatThrownBy(() -> warmUp.sendFrames(10, budget)).hasMessageContaining("the warm-up connection closed");
+    }
+
+    private record DiscardingLink(Scheduler scheduler) implements Link {
+        @Override
+        public int send(Message message) {
+            return 0;
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+
+        @Override
+        public boolean isLocal() {
+            return true;
+        }
+
+        @Override
+        public Scheduler getScheduler() {
+            return scheduler;
+        }
+
+        @Override
+        public void close() {}
+    }
+}

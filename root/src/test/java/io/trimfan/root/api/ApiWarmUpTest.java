@@ -1,0 +1,64 @@
+package io.trimfan.root.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.node.WarmUpBudget;
+import io.trimfan.root.scoring.ScoreQuery;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class ApiWarmUpTest {
+    private static final int CALL_COUNT = 40;
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final List<ScoreQuery> QUERIES =
+            List.of(new ScoreQuery(5, new long[] {6}, InlineFeatures.NONE, TIMEOUT, List.of(), List.of()));
+
+    private final FakeScoringService service = new FakeScoringService();
+
+    @Test
+    void callsServiceThatIsNotReady() {
+        service.ready = false;
+
+        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, WarmUpBudget.start(TIMEOUT, TIMEOUT));
+
+        assertThat(service.queries)
+                .hasSizeGreaterThanOrEqualTo(CALL_COUNT)
+                .extracting(ScoreQuery::userId)
+                .containsOnly(5L);
+    }
+
+    @Test
+    void refusedCallsDoNotCount() {
+        AtomicInteger receivedCount = new AtomicInteger();
+        AtomicInteger scoredCount = new AtomicInteger();
+        service.responder = query -> {
+            if (receivedCount.incrementAndGet() % 5 != 0) {
+                return CompletableFuture.failedFuture(new TrimfanException(Code.RESOURCE_EXHAUSTED, "overloaded"));
+            }
+            scoredCount.incrementAndGet();
+            return CompletableFuture.completedFuture(FakeScoringService.createResult(query));
+        };
+
+        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, WarmUpBudget.start(TIMEOUT, TIMEOUT));
+
+        assertThat(scoredCount).hasValueGreaterThanOrEqualTo(CALL_COUNT);
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void endsWithBudgetIfAllCallsAreRefused() {
+        service.overloaded = true;
+        WarmUpBudget budget = WarmUpBudget.start(TIMEOUT, Duration.ofSeconds(2));
+
+        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, budget);
+
+        assertThat(budget.isExhausted()).isTrue();
+    }
+}
