@@ -127,7 +127,7 @@ final class ValkeyConnector implements AutoCloseable {
             var connection = client.connect(ByteArrayCodec.INSTANCE);
             return new Connection(connection, connection.async(), null);
         }
-        RedisClusterClient client = RedisClusterClient.create(clientResources, seedUris);
+        RedisClusterClient client = new SamplingClusterClient(clientResources, seedUris);
         clients.add(client);
         ClusterClientOptions.Builder options = ClusterClientOptions.builder()
                 .topologyRefreshOptions(ClusterTopologyRefreshOptions.builder()

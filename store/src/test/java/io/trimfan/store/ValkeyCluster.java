@@ -24,6 +24,10 @@ final class ValkeyCluster implements AutoCloseable {
         }
     }
 
+    List<ValkeyServer> getServers() {
+        return List.copyOf(servers);
+    }
+
     List<ValkeyServer> getPrimaries() {
         return List.copyOf(servers.subList(0, SLOT_RANGES.size()));
     }

@@ -13,6 +13,7 @@ import io.lettuce.core.cluster.SlotHash;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -180,6 +181,26 @@ class ValkeyReplicasTest {
             long storedRevision = awaitResult(reader.fetchRows(CANDIDATE, REPLICATED_IDS))[0].getRevision();
             assertThat(Arrays.stream(acknowledged).limit(1)).isSubsetOf(storedRevision);
         }
+    }
+
+    @Test
+    void clientFollowsFailoverOfItsOnlySeedWithItsCredentials() throws IOException {
+        for (ValkeyServer server : cluster.getServers()) {
+            assertThat(server.runCommand("ACL SETUSER app on >secret ~trimfan:* +@all"))
+                    .isEqualTo("+OK");
+            assertThat(server.runCommand("ACL SETUSER default -cluster|nodes")).isEqualTo("+OK");
+        }
+        store.close();
+        store = FeatureStore.open("valkey://app@127.0.0.1:%d?password_file=%s"
+                .formatted(primary.getPort(), Files.writeString(directory.resolve("password"), "secret")));
+        primary.killProcess();
+        assertThat(replica.runCommand("CLUSTER FAILOVER TAKEOVER")).isEqualTo("+OK");
+
+        await().atMost(ValkeyServer.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+            long revision = awaitResult(writeFirstRow())[0];
+            assertThat(awaitResult(store.fetchRows(CANDIDATE, REPLICATED_IDS))[0].getRevision())
+                    .isEqualTo(revision);
+        });
     }
 
     @Test
