@@ -1,80 +1,100 @@
 package io.trimfan.store;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static io.trimfan.store.StoreFutures.awaitResult;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.lettuce.core.api.async.RedisAsyncCommands;
-import io.lettuce.core.cluster.models.partitions.ClusterPartitionParser;
-import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
-import io.lettuce.core.cluster.models.partitions.RedisClusterNode.NodeFlag;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lettuce.core.RedisCommandExecutionException;
+import io.lettuce.core.api.sync.RedisCommands;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.ValkeyShards.Shard;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 
 /**
- * Waits until a failover cannot lose the writes to one shard. A primary acknowledges a write before it replicates it,
- * even just after a replica has replaced it. See journal/store-replicas.md.
+ * Waits until a failover cannot lose a connection's writes to one shard. A primary acknowledges a write before it
+ * replicates it, even just after a replica has replaced it. See journal/store-replicas.md.
  */
 final class ReplicationWaiter {
-    /** Also the time in which a replaced primary learns of the failover. Until then, its replica just looks disconnected. */
-    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    private final RedisClusterNode primary;
-    private final RedisAsyncCommands<byte[], byte[]> commands;
-    private final long deadlineNanos;
+    private final ValkeyShards shards;
+    private final Shard shard;
+    private final Duration timeout;
+    private final long startNanos = System.nanoTime();
 
-    private ReplicationWaiter(RedisClusterNode primary, RedisAsyncCommands<byte[], byte[]> commands, Duration timeout) {
-        this.primary = primary;
-        this.commands = commands;
-        deadlineNanos = System.nanoTime() + timeout.toNanos();
+    private ReplicationWaiter(ValkeyShards shards, Shard shard, Duration timeout) {
+        this.shards = shards;
+        this.shard = shard;
+        this.timeout = timeout;
     }
 
-    /** Completes when the connection's writes are on every replica, except those that have disconnected or failed. */
-    static CompletableFuture<?> waitForShard(ValkeyShards connection, Shard shard, Duration timeout) {
-        long replicaCount = countLiveReplicas(shard.primary(), shard.replicas());
-        return connection
-                .connectPrimary(shard.primary())
-                .thenCompose(server ->
-                        new ReplicationWaiter(shard.primary(), server.async(), timeout).waitForReplicas(replicaCount));
+    static CompletableFuture<Void> start(ValkeyShards shards, Shard shard, Duration timeout) {
+        ReplicationWaiter waiter = new ReplicationWaiter(shards, shard, timeout);
+        return CompletableFuture.runAsync(() -> waiter.waitForServer(shard.primary()), Thread::startVirtualThread);
     }
 
-    /** Returns the number of replicas that have the writes. WAIT fails on a server that has become a replica. */
-    private CompletionStage<Long> waitForReplicas(long replicaCount) {
-        if (System.nanoTime() - deadlineNanos >= 0) {
+    private void waitForServer(HostAndPort address) {
+        RedisCommands<byte[], byte[]> server =
+                awaitResult(shards.connectPrimary(address)).sync();
+        ReplicationInfo info = readInfo(server);
+        // The known topology may lack a new replica, and the server's connections a promoted one.
+        if (info.isPrimary() && tryReplicate(server, Math.max(shard.replicas().size(), info.replicaCount()))) {
+            return;
+        }
+        for (info = readInfo(server); info.connectedPrimary() == null; info = readInfo(server)) {
+            if (info.isPrimary() && tryReplicateToElectable(server)) {
+                return;
+            }
+            if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+                throw new TrimfanException(
+                        Code.UNAVAILABLE,
+                        "the feature store's server %s did not replicate a write within %d s; check its replicas",
+                        address,
+                        timeout.toSeconds());
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+        if (!info.hasPreviousId()) {
             throw new TrimfanException(
                     Code.UNAVAILABLE,
-                    "the feature store's shard at %s:%d did not replicate a write to its %d replicas in time",
-                    primary.getUri().getHost(),
-                    primary.getUri().getPort(),
-                    replicaCount);
+                    "the feature store's server %s discarded its latest writes in a failover",
+                    address);
         }
-        return commands.waitForReplication((int) replicaCount, WAIT_TIMEOUT.toMillis())
-                .thenCompose(count -> {
-                    if (count >= replicaCount) {
-                        return completedFuture(count);
-                    }
-                    return queryRequiredCount()
-                            .thenCompose(requiredCount ->
-                                    count >= requiredCount ? completedFuture(count) : waitForReplicas(requiredCount));
-                });
+        // The demoted server redirected some of the writes.
+        waitForServer(info.connectedPrimary());
     }
 
-    /** A silent replica counts until a majority declares it failed, which a primary in a minority never sees. */
-    private CompletionStage<Long> queryRequiredCount() {
-        return commands.info(ReplicationInfo.SECTION)
-                .thenCombine(
-                        commands.clusterNodes(),
-                        (info, nodes) -> Math.min(
-                                ReplicationInfo.parse(info).onlineReplicaCount(),
-                                countLiveReplicas(primary, ClusterPartitionParser.parse(nodes))));
+    /** CLUSTER SLOTS omits replicas that have no data yet, and those that a majority has declared failed. */
+    private static boolean tryReplicateToElectable(RedisCommands<byte[], byte[]> server) {
+        byte[] serverId = server.clusterMyId().getBytes(UTF_8);
+        for (Object element : server.clusterSlots()) {
+            // The first and last slot, the primary, and then its replicas. A node is its host, port and ID.
+            List<?> range = (List<?>) element;
+            if (Arrays.equals((byte[]) ((List<?>) range.get(2)).get(2), serverId)) {
+                return tryReplicate(server, range.size() - 3);
+            }
+        }
+        return false;
     }
 
-    private static long countLiveReplicas(RedisClusterNode primary, Collection<RedisClusterNode> nodes) {
-        return nodes.stream()
-                .filter(node -> primary.getNodeId().equals(node.getSlaveOf()) && !node.is(NodeFlag.FAIL))
-                .count();
+    private static boolean tryReplicate(RedisCommands<byte[], byte[]> server, int replicaCount) {
+        try {
+            return replicaCount == 0
+                    || server.waitForReplication(replicaCount, POLL_INTERVAL.toMillis()) >= replicaCount;
+        } catch (RedisCommandExecutionException e) {
+            if (readInfo(server).isPrimary()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static ReplicationInfo readInfo(RedisCommands<byte[], byte[]> server) {
+        return ReplicationInfo.parse(server.info(ReplicationInfo.SECTION));
     }
 }

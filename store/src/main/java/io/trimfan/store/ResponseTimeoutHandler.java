@@ -3,26 +3,32 @@ package io.trimfan.store;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lettuce.core.protocol.CommandHandler;
+import io.lettuce.core.protocol.CommandType;
+import io.lettuce.core.protocol.RedisCommand;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import java.time.Duration;
 
 /**
- * Closes a channel that has pending commands and receives no bytes for {@code timeout}. Lettuce then reconnects and
+ * Closes a channel that has pending commands and receives no bytes until a timeout. Lettuce then reconnects and
  * fails those commands. TCP does not detect a peer that acknowledges bytes and never responds.
  */
 final class ResponseTimeoutHandler extends ChannelDuplexHandler {
-    /** Silence is counted in checks, so that a pause of this process does not count as the server's. */
-    private static final int CHECKS_PER_TIMEOUT = 4;
+    /** Longer than a read's timeout, so that a reconnection does not fail a read that is merely slow. */
+    static final Duration DEFAULT_TIMEOUT = ReadLimiter.TIMEOUT.plusSeconds(1);
 
-    private final long checkIntervalNanos;
+    /** Silence is counted in checks, so that a pause of this process does not count as the server's. */
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+    private final Duration rowTimeout;
     private int silentCheckCount;
 
     /** An idle channel has no timer, because a root has hundreds of channels to a large cluster. */
     private boolean checkScheduled;
 
-    ResponseTimeoutHandler(Duration timeout) {
-        checkIntervalNanos = timeout.toNanos() / CHECKS_PER_TIMEOUT;
+    /** {@code rowTimeout} applies while the oldest pending command reads rows. */
+    ResponseTimeoutHandler(Duration rowTimeout) {
+        this.rowTimeout = rowTimeout;
     }
 
     @Override
@@ -41,16 +47,19 @@ final class ResponseTimeoutHandler extends ChannelDuplexHandler {
 
     private void scheduleCheck(ChannelHandlerContext context) {
         checkScheduled = true;
-        var _ = context.executor().schedule(() -> checkSilence(context), checkIntervalNanos, NANOSECONDS);
+        var _ = context.executor().schedule(() -> checkSilence(context), CHECK_INTERVAL.toNanos(), NANOSECONDS);
     }
 
     private void checkSilence(ChannelHandlerContext context) {
         checkScheduled = false;
-        if (!context.channel().isOpen()
-                || context.pipeline().get(CommandHandler.class).getStack().isEmpty()) {
+        RedisCommand<?, ?, ?> oldest = context.channel().isOpen()
+                ? context.pipeline().get(CommandHandler.class).getStack().peek()
+                : null;
+        if (oldest == null) {
             return;
         }
-        if (++silentCheckCount > CHECKS_PER_TIMEOUT) {
+        Duration timeout = CommandType.MGET.equals(oldest.getType()) ? rowTimeout : DEFAULT_TIMEOUT;
+        if (++silentCheckCount > timeout.dividedBy(CHECK_INTERVAL)) {
             var _ = context.close();
         } else {
             scheduleCheck(context);

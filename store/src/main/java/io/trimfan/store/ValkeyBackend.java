@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * so a late fetch is repeated on a second one. A cluster's shard can stall too, so its replicas are asked as well.
  */
 final class ValkeyBackend implements StoreBackend {
-    /** Longer than a read's timeout, so that a reconnection does not fail a read that is merely slow. */
-    private static final Duration RESPONSE_TIMEOUT = ReadLimiter.TIMEOUT.plusSeconds(1);
 
     /** Otherwise the reads that wait for one silent shard would reach MAX_PENDING_READS, and stop those of all shards. */
     private static final Duration SHARD_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
@@ -66,9 +64,9 @@ final class ValkeyBackend implements StoreBackend {
         }
         this.connector = connector;
         Timeouts timeouts = new Timeouts(Duration.ZERO, UNACKNOWLEDGED_TIMEOUT);
-        readConnection =
-                connector.openConnection(timeouts, connector.isCluster() ? SHARD_RESPONSE_TIMEOUT : RESPONSE_TIMEOUT);
-        hedgeConnection = connector.openConnection(timeouts, RESPONSE_TIMEOUT);
+        readConnection = connector.openConnection(
+                timeouts, connector.isCluster() ? SHARD_RESPONSE_TIMEOUT : ResponseTimeoutHandler.DEFAULT_TIMEOUT);
+        hedgeConnection = connector.openConnection(timeouts, ResponseTimeoutHandler.DEFAULT_TIMEOUT);
         writer = new ValkeyWriter(connector, uri.aofDirectory());
         ValkeyShards shards = hedgeConnection.shards();
         replicas = shards == null ? null : ValkeyReplicas.start(connector, shards);

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +28,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +74,11 @@ final class ValkeyReplicas {
     }
 
     private CompletableFuture<Boolean> requestAllCheckpoints() {
-        Map<String, Shard> replicatedShards = shards.getReplicatedShards();
-        checkpointsByPrimaryId.keySet().retainAll(replicatedShards.keySet());
-        return requestCheckpoints(replicatedShards.values());
+        List<Shard> allShards = shards.getShards();
+        checkpointsByPrimaryId
+                .keySet()
+                .retainAll(allShards.stream().map(Shard::primaryId).collect(Collectors.toSet()));
+        return requestCheckpoints(allShards);
     }
 
     /** Keeps the slots of the applied {@code changes} from being read from a replica that lacks them. */
@@ -84,14 +86,14 @@ final class ValkeyReplicas {
         long nowNanos = System.nanoTime();
         BitSet slots = ValkeyKeys.getSlots(changes);
         slots.stream().forEach(slot -> writeNanosBySlot.set(slot, nowNanos));
-        var _ = requestCheckpoints(shards.getReplicatedShards(slots).values());
+        var _ = requestCheckpoints(shards.getShards(slots));
     }
 
     /** Returns the answers that {@code read} has from the primaries, and those of the replicas for its other IDs. */
     CompletableFuture<List<FallbackRow<byte[]>>> fetchFallbackRows(ValkeyRead read, Scope scope, long[] ids) {
         List<FallbackRow<byte[]>> rows = new ArrayList<>();
         Map<Checkpoint, List<Integer>> indexesByCheckpoint = new HashMap<>();
-        Set<Checkpoint> lateShards = new HashSet<>();
+        Set<Checkpoint> lateCheckpoints = new HashSet<>();
         for (int index = 0; index < ids.length; index++) {
             Future.State state = read.getState(index);
             if (state == Future.State.SUCCESS) {
@@ -104,13 +106,13 @@ final class ValkeyReplicas {
                         .computeIfAbsent(checkpoint, _ -> new ArrayList<>())
                         .add(index);
                 if (state == Future.State.RUNNING) {
-                    lateShards.add(checkpoint);
+                    lateCheckpoints.add(checkpoint);
                 }
             }
         }
         // If many shards are late, the cause is this process or its link, which more reads would slow further.
-        if (lateShards.size() > Math.max(2, checkpointsByPrimaryId.size() / 4)) {
-            indexesByCheckpoint.keySet().removeAll(lateShards);
+        if (lateCheckpoints.size() > Math.max(2, checkpointsByPrimaryId.size() / 4)) {
+            indexesByCheckpoint.keySet().removeAll(lateCheckpoints);
         }
         CompletableFuture<List<FallbackRow<byte[]>>> result = completedFuture(rows);
         for (var shard : indexesByCheckpoint.entrySet()) {
@@ -161,9 +163,10 @@ final class ValkeyReplicas {
         });
     }
 
-    private CompletableFuture<Boolean> requestCheckpoints(Collection<Shard> replicatedShards) {
+    private CompletableFuture<Boolean> requestCheckpoints(List<Shard> selectedShards) {
         // A primary that does not answer keeps its previous checkpoint.
-        return StoreFutures.combineAll(replicatedShards.stream()
+        return StoreFutures.combineAll(selectedShards.stream()
+                        .filter(shard -> !shard.replicas().isEmpty())
                         .map(shard -> StoreFutures.startOperation(() -> requestCheckpoint(shard))))
                 .handle((_, _) -> true);
     }
@@ -175,9 +178,8 @@ final class ValkeyReplicas {
                 .thenCompose(connection -> connection.async().info(ReplicationInfo.SECTION))
                 .thenApply(ReplicationInfo::parse)
                 .thenAccept(info -> {
-                    if (info.primary()) {
-                        checkpointsByPrimaryId.put(
-                                shard.primary().getNodeId(), new Checkpoint(info, requestNanos, replicas));
+                    if (info.isPrimary()) {
+                        checkpointsByPrimaryId.put(shard.primaryId(), new Checkpoint(info, requestNanos, replicas));
                     }
                 })
                 .thenCompose(_ -> StoreFutures.combineAll(replicas.stream()));

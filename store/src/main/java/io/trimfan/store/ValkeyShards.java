@@ -1,13 +1,15 @@
 package io.trimfan.store;
 
+import com.google.common.net.HostAndPort;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
+import io.lettuce.core.cluster.models.partitions.RedisClusterNode.NodeFlag;
 import io.lettuce.core.protocol.ConnectionIntent;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -15,33 +17,35 @@ import java.util.stream.Collectors;
 final class ValkeyShards {
     private final StatefulRedisClusterConnection<byte[], byte[]> connection;
 
-    record Shard(RedisClusterNode primary, List<RedisClusterNode> replicas) {}
+    /** {@code replicas} omits those that the cluster has declared failed. */
+    record Shard(String primaryId, HostAndPort primary, List<HostAndPort> replicas) {}
 
     ValkeyShards(StatefulRedisClusterConnection<byte[], byte[]> connection) {
         this.connection = connection;
     }
 
-    /** Returns the shards that have a replica, by the ID of their primary. */
-    Map<String, Shard> getReplicatedShards() {
+    List<Shard> getShards() {
         List<RedisClusterNode> nodes = List.copyOf(connection.getPartitions());
-        Map<String, List<RedisClusterNode>> replicasByPrimaryId = nodes.stream()
-                .filter(node -> node.getSlaveOf() != null)
-                .collect(Collectors.groupingBy(RedisClusterNode::getSlaveOf));
-        Map<String, Shard> shards = new HashMap<>();
-        for (RedisClusterNode node : nodes) {
-            List<RedisClusterNode> replicas = replicasByPrimaryId.get(node.getNodeId());
-            if (replicas != null) {
-                shards.put(node.getNodeId(), new Shard(node, replicas));
-            }
-        }
-        return shards;
+        Map<String, List<HostAndPort>> replicasByPrimaryId = nodes.stream()
+                .filter(node -> node.getSlaveOf() != null && !node.is(NodeFlag.FAIL))
+                .collect(Collectors.groupingBy(
+                        RedisClusterNode::getSlaveOf,
+                        Collectors.mapping(ValkeyShards::getAddress, Collectors.toList())));
+        return nodes.stream()
+                .filter(node -> node.getSlaveOf() == null)
+                .map(node -> new Shard(
+                        node.getNodeId(),
+                        getAddress(node),
+                        replicasByPrimaryId.getOrDefault(node.getNodeId(), List.of())))
+                .toList();
     }
 
-    /** Returns those replicated shards that own any of {@code slots}. */
-    Map<String, Shard> getReplicatedShards(BitSet slots) {
-        Map<String, Shard> shards = getReplicatedShards();
-        shards.keySet().retainAll(slots.stream().mapToObj(this::getPrimaryId).collect(Collectors.toSet()));
-        return shards;
+    /** Returns the shards that own any of {@code slots}. */
+    List<Shard> getShards(BitSet slots) {
+        Set<String> primaryIds = slots.stream().mapToObj(this::getPrimaryId).collect(Collectors.toSet());
+        return getShards().stream()
+                .filter(shard -> primaryIds.contains(shard.primaryId))
+                .toList();
     }
 
     /** Returns the empty string if no server owns {@code slot}. */
@@ -50,25 +54,23 @@ final class ValkeyShards {
         return primary == null ? "" : primary.getNodeId();
     }
 
-    /** Returns the connection on which the commands for the slots of {@code node} are sent. */
-    CompletableFuture<StatefulRedisConnection<byte[], byte[]>> connectPrimary(RedisClusterNode node) {
-        return connectNode(node, ConnectionIntent.WRITE);
+    /** Returns the connection on which the commands for the slots of that server are sent. */
+    CompletableFuture<StatefulRedisConnection<byte[], byte[]>> connectPrimary(HostAndPort address) {
+        return connection.getConnectionAsync(address.getHost(), address.getPort(), ConnectionIntent.WRITE);
     }
 
-    CompletableFuture<StatefulRedisConnection<byte[], byte[]>> connectReplica(RedisClusterNode node) {
-        return connectNode(node, ConnectionIntent.READ);
+    CompletableFuture<StatefulRedisConnection<byte[], byte[]>> connectReplica(HostAndPort address) {
+        return connection.getConnectionAsync(address.getHost(), address.getPort(), ConnectionIntent.READ);
     }
 
     /** Lettuce connects to a node on first use, and rejects commands meanwhile. A node that is down is retried then. */
     void connectAllNodes() {
-        StoreFutures.combineAll(connection.getPartitions().stream().map(this::connectPrimary))
+        StoreFutures.combineAll(connection.getPartitions().stream().map(node -> connectPrimary(getAddress(node))))
                 .handle((_, _) -> true)
                 .join();
     }
 
-    private CompletableFuture<StatefulRedisConnection<byte[], byte[]>> connectNode(
-            RedisClusterNode node, ConnectionIntent intent) {
-        return connection.getConnectionAsync(
-                node.getUri().getHost(), node.getUri().getPort(), intent);
+    private static HostAndPort getAddress(RedisClusterNode node) {
+        return HostAndPort.fromParts(node.getUri().getHost(), node.getUri().getPort());
     }
 }

@@ -65,11 +65,11 @@ final class ValkeyWriter implements AutoCloseable {
         }
         // If the topology changes meanwhile, a command may have gone to the old or to the new primary.
         BitSet slots = ValkeyKeys.getSlots(changes);
-        Map<String, Shard> writtenShards = shards.getReplicatedShards(slots);
+        Set<Shard> writtenShards = new HashSet<>(shards.getShards(slots));
         Commit commit = sendChanges(changes, layouts);
-        writtenShards.putAll(shards.getReplicatedShards(slots));
+        writtenShards.addAll(shards.getShards(slots));
         awaitResult(StoreFutures.combineAll(
-                writtenShards.values().stream().map(shard -> ReplicationWaiter.waitForShard(shards, shard, TIMEOUT))));
+                writtenShards.stream().map(shard -> ReplicationWaiter.start(shards, shard, TIMEOUT))));
         return commit;
     }
 

@@ -8,12 +8,15 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A TCP proxy that forwards nothing more on the first connection that carries {@code trigger}. */
 final class StallingProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
     private final AtomicBoolean stalled = new AtomicBoolean();
     private final String trigger;
+    private final AtomicInteger laterTriggerCount = new AtomicInteger();
+    private volatile boolean stalledConnectionClosed;
 
     StallingProxy(int serverPort, String trigger) throws IOException {
         this.trigger = trigger;
@@ -26,6 +29,15 @@ final class StallingProxy implements AutoCloseable {
 
     boolean hasStalled() {
         return stalled.get();
+    }
+
+    boolean isStalledConnectionClosed() {
+        return stalledConnectionClosed;
+    }
+
+    /** Counts the trigger on the connections that were accepted after the stall began. */
+    int getLaterTriggerCount() {
+        return laterTriggerCount.get();
     }
 
     private void acceptConnections(int serverPort) {
@@ -44,11 +56,17 @@ final class StallingProxy implements AutoCloseable {
     private void forwardBytes(Socket source, Socket target) {
         try (source;
                 target) {
+            boolean acceptedLater = stalled.get();
             byte[] buffer = new byte[1 << 16];
             int length;
             while ((length = source.getInputStream().read(buffer)) > 0) {
-                if (new String(buffer, 0, length, ISO_8859_1).contains(trigger) && !stalled.getAndSet(true)) {
+                String text = new String(buffer, 0, length, ISO_8859_1);
+                if (acceptedLater) {
+                    laterTriggerCount.addAndGet(text.split(trigger, -1).length - 1);
+                }
+                if (text.contains(trigger) && !stalled.getAndSet(true)) {
                     source.getInputStream().transferTo(OutputStream.nullOutputStream());
+                    stalledConnectionClosed = true;
                     return;
                 }
                 target.getOutputStream().write(buffer, 0, length);

@@ -8,8 +8,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lettuce.core.RedisClient;
 import io.lettuce.core.cluster.SlotHash;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import java.io.IOException;
@@ -94,34 +95,43 @@ class ValkeyReplicasTest {
     }
 
     @Test
-    void replicaBehindTheCheckpointIsNotUsed() throws IOException {
+    void replicaIsUsedOnlyOnceItHasReachedTheCheckpoint() throws IOException {
         stopReplication();
-        writeFromOtherClient();
+        assertThat(primary.runCommand("DEL trimfan:candidate:" + REPLICATED_IDS[0]))
+                .isEqualTo(":1");
         store.close();
         store = FeatureStore.open(primary.getUri());
-        primary.killProcess();
-
+        failPrimaryReads();
         assertThat(fetchFallbackRows(REPLICATED_IDS)).isEmpty();
+
+        resumeReplication();
+        replica.waitUntilReplicated(primary);
+        assertThat(fetchFallbackRows(REPLICATED_IDS)).hasSize(REPLICATED_IDS.length - 1);
     }
 
     @Test
     void rowWrittenAfterTheCheckpointIsNotReadFromReplica() throws IOException {
-        // No checkpoint can follow the write, so nothing proves that the replica has it.
-        assertThat(primary.runCommand("ACL SETUSER default -info")).isEqualTo("+OK");
-        awaitResult(writeFirstRow());
-        primary.killProcess();
+        try (ValkeyConnector connector = new ValkeyConnector((StoreUri.Valkey) StoreUri.parse(primary.getUri()))) {
+            ValkeyReplicas replicas = ValkeyReplicas.start(
+                    connector,
+                    connector
+                            .openConnection(new ValkeyConnector.Timeouts(ValkeyServer.TIMEOUT, ValkeyServer.TIMEOUT))
+                            .shards());
+            assertThat(primary.runCommand("ACL SETUSER default -info")).isEqualTo("+OK");
+            replicas.recordChanges(List.of(RowChange.ofDeletion(CANDIDATE, REPLICATED_IDS[0])));
 
-        assertThat(fetchFallbackRows(REPLICATED_IDS))
-                .extracting(FallbackRow::index)
-                .hasSize(REPLICATED_IDS.length - 1)
-                .doesNotContain(0);
+            ValkeyRead unansweredRead = new ValkeyRead(true, CANDIDATE, REPLICATED_IDS);
+            assertThat(awaitResult(replicas.fetchFallbackRows(unansweredRead, CANDIDATE, REPLICATED_IDS)))
+                    .extracting(FallbackRow::index)
+                    .hasSize(REPLICATED_IDS.length - 1)
+                    .doesNotContain(0);
+        }
     }
 
     @Test
     void ownWriteIsReadFromReplicaThatHasIt() throws IOException {
         long revision = awaitResult(writeFirstRow())[0];
-        replica.waitUntilReplicated(primary);
-        primary.sendSignal("STOP");
+        failPrimaryReads();
 
         await().atMost(ValkeyServer.TIMEOUT)
                 .untilAsserted(() -> assertThat(fetchFallbackRows(REPLICATED_IDS[0]))
@@ -153,34 +163,24 @@ class ValkeyReplicasTest {
     }
 
     @Test
-    void writeToDeposedPrimaryIsNotAcknowledged() throws IOException {
-        // After a commit that finds rows, the next takes a single round trip.
-        awaitResult(writeFirstRow());
-        long otherId = LongStream.range(100, 200)
-                .filter(id -> !isReplicated(id))
-                .findFirst()
-                .orElseThrow();
-        primary.sendSignal("STOP");
-        CompletableFuture<long[]> write = store.writeRows(
-                CANDIDATE,
-                LongStream.of(REPLICATED_IDS[0], otherId)
-                        .mapToObj(id -> new EntityWrite(id, List.of(createGroup("tags"))))
-                        .toList());
-        await().atMost(ValkeyServer.TIMEOUT)
-                .pollInterval(Duration.ofMillis(10))
-                .until(() -> awaitResult(store.fetchRows(CANDIDATE, new long[] {otherId}))[0] != null);
+    void writeThatOnlyTheDemotedPrimaryHasIsNotAcknowledged() throws IOException {
+        waitUntilReplicaIsElectable();
+        stopReplication();
+        CompletableFuture<long[]> write = writeFirstRow();
+        await().atMost(ValkeyServer.TIMEOUT).until(() -> fetchFirstRevision() != revisions[(int) REPLICATED_IDS[0]]);
         assertThat(replica.runCommand("CLUSTER FAILOVER TAKEOVER")).isEqualTo("+OK");
-        String replicaId = replica.runCommand("CLUSTER MYID");
-        cluster.getPrimaries().getLast().waitForReply("CLUSTER REPLICAS " + replicaId, "*0");
-        primary.sendSignal("CONT");
 
-        // The old primary may also learn of the failover first, and redirect the write.
-        long[] acknowledged = write.exceptionally(_ -> new long[0]).join();
-        primary.waitUntilReplicated(replica);
-        try (FeatureStore reader = FeatureStore.open(replica.getUri())) {
-            long storedRevision = awaitResult(reader.fetchRows(CANDIDATE, REPLICATED_IDS))[0].getRevision();
-            assertThat(Arrays.stream(acknowledged).limit(1)).isSubsetOf(storedRevision);
-        }
+        FeatureStoreContract.assertFailure(write, Code.UNAVAILABLE, "discarded its latest writes");
+        assertThat(fetchFirstRevision()).isEqualTo(revisions[(int) REPLICATED_IDS[0]]);
+    }
+
+    @Test
+    void plannedFailoverFailsNoWrite() throws IOException {
+        assertThat(replica.runCommand("CLUSTER FAILOVER")).isEqualTo("+OK");
+        await().atMost(ValkeyServer.TIMEOUT)
+                .until(() -> primary.runCommand("INFO replication").contains("role:slave"));
+
+        assertThat(awaitResult(writeFirstRow())[0]).isEqualTo(fetchFirstRevision());
     }
 
     @Test
@@ -197,22 +197,21 @@ class ValkeyReplicasTest {
         assertThat(replica.runCommand("CLUSTER FAILOVER TAKEOVER")).isEqualTo("+OK");
 
         await().atMost(ValkeyServer.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
-            long revision = awaitResult(writeFirstRow())[0];
-            assertThat(awaitResult(store.fetchRows(CANDIDATE, REPLICATED_IDS))[0].getRevision())
-                    .isEqualTo(revision);
+            assertThat(awaitResult(writeFirstRow())[0]).isEqualTo(fetchFirstRevision());
         });
     }
 
     @Test
-    void writeWaitsForConnectedReplica() throws IOException {
-        replica.sendSignal("STOP");
+    void writeWaitsForDisconnectedReplica() throws IOException {
+        waitUntilReplicaIsElectable();
+        stopReplication();
         CompletableFuture<long[]> write = writeFirstRow();
 
         await().during(Duration.ofSeconds(3))
                 .atMost(ValkeyServer.TIMEOUT)
                 .failFast(write::isDone)
                 .until(() -> !write.isDone());
-        replica.sendSignal("CONT");
+        resumeReplication();
         assertThat(write).succeedsWithin(ValkeyServer.TIMEOUT);
     }
 
@@ -232,12 +231,32 @@ class ValkeyReplicasTest {
         return store.writeRows(CANDIDATE, createWrites(REPLICATED_IDS[0], 1, createGroup("tags")));
     }
 
+    private long fetchFirstRevision() {
+        return awaitResult(store.fetchRows(CANDIDATE, new long[] {REPLICATED_IDS[0]}))[0].getRevision();
+    }
+
+    /** The primary learns by gossip that its replica has data. */
+    private void waitUntilReplicaIsElectable() {
+        try (RedisClient client = RedisClient.create("redis://127.0.0.1:" + primary.getPort())) {
+            var commands = client.connect().sync();
+            await().atMost(ValkeyServer.TIMEOUT)
+                    .until(() -> commands.clusterSlots().toString().contains(replica.runCommand("CLUSTER MYID")));
+        }
+    }
+
+    private void failPrimaryReads() throws IOException {
+        assertThat(primary.runCommand("ACL SETUSER default -mget")).isEqualTo("+OK");
+    }
+
+    private void resumeReplication() throws IOException {
+        assertThat(primary.runCommand("ACL SETUSER default +psync +sync")).isEqualTo("+OK");
+    }
+
     private void stopReplication() throws IOException {
         assertThat(primary.runCommand("ACL SETUSER default -psync -sync")).isEqualTo("+OK");
         assertThat(primary.runCommand("CLIENT KILL TYPE replica")).isEqualTo(":1");
     }
 
-    @CanIgnoreReturnValue
     private long[] writeFromOtherClient() {
         try (FeatureStore writer = FeatureStore.open(primary.getUri())) {
             return awaitResult(writer.writeRows(CANDIDATE, createWrites(0, IDS.length, createGroup("tags"))));

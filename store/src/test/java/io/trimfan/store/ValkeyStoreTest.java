@@ -96,9 +96,11 @@ class ValkeyStoreTest extends FeatureStoreContract {
             assertFailure(startFetches(reader, 1024).getLast(), Code.UNAVAILABLE, "has not answered 1024 reads");
             server.sendSignal("CONT");
 
-            await().atMost(ValkeyServer.TIMEOUT)
-                    .ignoreExceptions()
-                    .untilAsserted(() -> startFetches(reader, 1024).forEach(StoreFutures::awaitResult));
+            await().atMost(ValkeyServer.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+                startFetches(reader, 1024).forEach(StoreFutures::awaitResult);
+                assertThat(proxy.isStalledConnectionClosed()).isTrue();
+                assertThat(proxy.getLaterTriggerCount()).isGreaterThanOrEqualTo(1024);
+            });
             assertThat(fetchRow(reader, 1).getRevision()).isEqualTo(revision);
         }
     }

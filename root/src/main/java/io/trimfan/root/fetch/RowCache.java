@@ -153,7 +153,13 @@ public final class RowCache {
                             FallbackRow::index, row -> new Entry(row.row(), startNanos - row.lagNanos())));
             call.fallbackEntries().complete(entries);
             synchronized (table) {
-                entries.forEach(this::finishRow);
+                entries.forEach((index, entry) -> {
+                    // Any other entry would be fetched and inserted again by every lookup.
+                    if (startNanos - entry.fetchedNanos() < MIN_REFRESH_AGE_NANOS
+                            && isSufficient(entry, scope, groups, startNanos)) {
+                        finishRow(index, entry);
+                    }
+                });
             }
         }
 

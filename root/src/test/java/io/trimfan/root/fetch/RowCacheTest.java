@@ -131,6 +131,8 @@ class RowCacheTest {
 
         assertThat(lookup.getCompletion()).isNotDone();
         assertThat(lookup.collectRows().rows()).containsOnlyNulls();
+        completeFetches(8);
+        assertThat(lookUpRows(0, 1).collectRows().getRevision(0)).isEqualTo(8);
     }
 
     @Test
