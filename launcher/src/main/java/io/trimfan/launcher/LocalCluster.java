@@ -3,8 +3,8 @@ package io.trimfan.launcher;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.UncheckedExecutionException;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.launcher.ClusterDirectory.Manifest;
@@ -22,11 +22,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The processes of a cluster on this machine. Thread-safe.
@@ -312,12 +315,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Runs {@code action} on all nodes of {@code roles} at once. Throws the first failure without waiting. */
     private void forEachNode(Consumer<Node> action, NodeRole... roles) {
-        List<ListenableFuture<@Nullable Void>> results = Stream.of(roles)
-                .flatMap(role -> getNodes(role).stream())
-                .map(node -> Futures.submit(() -> action.accept(node), Thread::startVirtualThread))
-                .toList();
+        BlockingQueue<Future<Node>> finished = new LinkedBlockingQueue<>();
+        var executor = new ExecutorCompletionService<>(Thread::startVirtualThread, finished);
+        List<Node> nodes =
+                Stream.of(roles).flatMap(role -> getNodes(role).stream()).toList();
+        for (Node node : nodes) {
+            var _ = executor.submit(() -> action.accept(node), node);
+        }
         try {
-            Futures.getUnchecked(Futures.allAsList(results));
+            nodes.forEach(_ -> Futures.getUnchecked(Uninterruptibles.takeUninterruptibly(finished)));
         } catch (UncheckedExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
