@@ -25,7 +25,8 @@ final class Replica {
     private final LeafEndpoint endpoint;
     private @Nullable LeafConnection connection;
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
-    private long reconnectNanos;
+    private long closeNanos;
+    private long jitteredDelayNanos;
     private boolean failing;
     private @Nullable String loggedError;
     private volatile ReplicaStatus status;
@@ -33,7 +34,7 @@ final class Replica {
     Replica(LaneContext context, LeafEndpoint endpoint) {
         this.context = context;
         this.endpoint = endpoint;
-        reconnectNanos = context.scheduler().getNanoTime();
+        closeNanos = context.scheduler().getNanoTime();
         status = createStatus(endpoint, Health.STANDBY, null);
     }
 
@@ -60,10 +61,14 @@ final class Replica {
         return connection != null && !failing && getHealth() == Health.DISCONNECTED;
     }
 
-    /** Opens and checks the connection if it is {@code required}, and otherwise closes it once it is idle. */
-    void maintainConnection(boolean required, long nowNanos) {
+    /**
+     * Opens and checks the connection if it is {@code required}, and otherwise closes it once it is idle.
+     *
+     * @param delayFactor multiplies the delay before a reconnection
+     */
+    void maintainConnection(boolean required, int delayFactor, long nowNanos) {
         if (connection == null) {
-            if (required && nowNanos - reconnectNanos >= 0) {
+            if (required && nowNanos - closeNanos >= delayFactor * jitteredDelayNanos) {
                 LeafIdentity identity =
                         new LeafIdentity(context.view().getClusterId(), endpoint.partition(), endpoint.leafId());
                 connection = new LeafConnection(context, identity, this::handleClose);
@@ -96,8 +101,8 @@ final class Replica {
         }
         connection = null;
         failing = true;
-        reconnectNanos = context.scheduler().getNanoTime()
-                + context.random().nextLong(reconnectDelayNanos / 2, reconnectDelayNanos);
+        closeNanos = context.scheduler().getNanoTime();
+        jitteredDelayNanos = context.random().nextLong(reconnectDelayNanos / 2, reconnectDelayNanos);
         reconnectDelayNanos = Math.min(2 * reconnectDelayNanos, MAX_RECONNECT_DELAY_NANOS);
     }
 

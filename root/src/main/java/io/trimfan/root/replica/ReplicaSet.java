@@ -89,13 +89,18 @@ public final class ReplicaSet {
     }
 
     void maintainConnections(long nowNanos) {
+        // However many replicas are down, they get as many connection attempts as one subset would.
+        long disconnectedCount = replicas.stream()
+                .filter(replica -> replica.getStatus().health() == Health.DISCONNECTED)
+                .count();
+        int delayFactor = Math.ceilDiv((int) disconnectedCount, SUBSET_SIZE);
         int usableCount = 0;
         for (Iterator<Replica> iterator = replicas.iterator(); iterator.hasNext(); ) {
             Replica replica = iterator.next();
             // A leaf that has left the registry keeps a healthy connection: the registry may be the one at fault.
             boolean gone =
                     replica.getHealth() == Health.DISCONNECTED && !registeredEndpoints.contains(replica.getEndpoint());
-            replica.maintainConnection(!gone && usableCount < SUBSET_SIZE, nowNanos);
+            replica.maintainConnection(!gone && usableCount < SUBSET_SIZE, delayFactor, nowNanos);
             if (gone) {
                 iterator.remove();
 

@@ -56,6 +56,26 @@ class FaultScenarioTest {
     }
 
     @Test
+    void connectionAttemptsDoNotGrowWithTheNumberOfLostReplicas() {
+        assertThat(countAttemptsDuringOutage(20)).isLessThan(countAttemptsDuringOutage(3) * 5 / 4);
+    }
+
+    private static int countAttemptsDuringOutage(int replicaCount) {
+        try (SimulatedCluster outage = new SimulatedCluster(1, replicaCount)) {
+            outage.leaves.values().forEach(leaf -> leaf.process().crash());
+            outage.events.advanceMillis(10_000);
+            int initialCount = outage.refusedConnectionCount;
+            outage.events.advanceMillis(30_000);
+            int attemptCount = outage.refusedConnectionCount - initialCount;
+
+            List.of("p0-2", "p1-2", "p2-2").forEach(outage::startLeaf);
+            outage.events.advanceMillis(4000);
+            assertThat(outage.runTraffic(200)).isNotEmpty().allMatch(CheckedRequest::isComplete);
+            return attemptCount;
+        }
+    }
+
+    @Test
     void pausedPartitionsAreListedAndNotMistakenForOverload() {
         cluster.leaves.values().forEach(leaf -> leaf.process().pauseMillis(8000));
         assertThat(cluster.runTraffic(7000))

@@ -69,6 +69,8 @@ final class SimulatedCluster implements AutoCloseable {
     /** Whether a third of the requests have enough candidates for row reuse. */
     boolean hasLargeRequests = true;
 
+    int refusedConnectionCount;
+
     private final List<RowAssembler> rowCaches = new ArrayList<>();
     private final MeterRegistry rootMeters = new SimpleMeterRegistry();
 
@@ -187,6 +189,7 @@ final class SimulatedCluster implements AutoCloseable {
         LaneRuntime runtime = new LaneRuntime(process, (address, listener) -> {
             Leaf leaf = leaves.get(address);
             if (leaf.process.crashed) {
+                refusedConnectionCount++;
                 process.execute(() -> listener.onClose(new ConnectException("Connection refused")));
             } else {
                 SimulatedLink.connect(
