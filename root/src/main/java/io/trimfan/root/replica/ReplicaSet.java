@@ -93,7 +93,7 @@ public final class ReplicaSet {
         long disconnectedCount = replicas.stream()
                 .filter(replica -> replica.getStatus().health() == Health.DISCONNECTED)
                 .count();
-        int delayFactor = Math.ceilDiv((int) disconnectedCount, SUBSET_SIZE);
+        int delayFactor = Math.max(1, Math.ceilDiv((int) disconnectedCount, SUBSET_SIZE));
         int usableCount = 0;
         for (Iterator<Replica> iterator = replicas.iterator(); iterator.hasNext(); ) {
             Replica replica = iterator.next();
