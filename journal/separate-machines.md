@@ -301,10 +301,55 @@ the 444 incomplete responses. The old schedule was not run again, so that cause 
 
 What remains comes in episodes. Four root machines had 91% of the responses with a missing partition in the first three runs, and not
 the same ones in each run; on one, the hypervisor took 11% of all CPU time. Leaving them out did not help enough: the second and fourth
-runs lost mostly to fetches that took over 70 ms, and why they did was not found. Roots that get 10 requests per second also
+runs lost mostly to fetches that took over 70 ms, for a reason that was found only [later](store-replicas.md). Roots that get 10 requests per second also
 warm up slowly: CPU per request fell from 17 to 9 ms over the four runs.
 
 Client hedging repeated 12% of the requests, which put one leaf at 1.11 times the bytes that the driver expected, and 265 requests
 were refused. It was removed again.
 
 The registry lost power at second 40 and was ready at 51. In the second run, seconds 39 to 49 lost 12 of 16,680 requests, fewer than the run's average.
+
+## The full topology on one machine
+
+[store-replicas.md](store-replicas.md) traces the late fetches to stalls of a shard. The changes since then ran only on one machine,
+with 32 cores and 125 GB: 150 roots, 800 leaves, and 8 store shards with a replica each. To fit, the JVMs shared a class-data archive
+and had small serial heaps without huge pages, which cut a leaf from 190 to 82 MB and a root to 250 MB.
+
+### A reconnection storm
+
+After all leaves were killed, restarting them made almost no progress: 275 were up after nine minutes. Each root retried each dead leaf
+every 250 to 500 ms. That took all the CPU, so the leaves' warm-ups timed out. A partition's dead replicas now share the attempts of three.
+With about 520 leaves down, the attempts fell from 170,000 per second, limited by CPU, to 30,000. In exchange, one returning leaf out of
+20 is found within 3.5 s instead of 0.5 s, which overlaps its warm-up. Each lane still makes its own attempts.
+
+A failed start also printed one stack trace per node, and now prints only the first error.
+
+### Runs
+
+At 300 requests per second for 60 s, or 70 s in the last run. None had a wrong score, a silent partial response or a stale row.
+
+| Run | Complete | Slowest rollback | When requests were incomplete |
+| --- | ---: | ---: | --- |
+| 786 leaves cold, because they warmed up at the same time | 35.8% | 1.59 s | Throughout |
+| First after a restart of all nodes | 56.7% | 2.03 s | Almost throughout |
+| Second | 92.4% | 0.60 s | Only while canaries started (seconds 5-18) or were rolled back (30-34) |
+| Third | 89.7% | 0.81 s | The same, and second 35 |
+| Fourth | 94.6% | 0.52 s | The same |
+| Fifth, with all registry members killed and restarted | 95.4% | 0.47 s | The same, and 194 in the two seconds after the kill |
+
+**One machine cannot show the 99.9%.** An event that costs each of 950 processes 4 ms occupies 32 cores for a whole deadline. During the
+third run's canaries the machine was 3 to 9% idle, and the optimizing compiler was the busiest thread of both roots and leaves. The CPU
+time during the rollbacks was not captured. On separate machines, neither event had stood out.
+
+### A shorter retransmission timeout
+
+The stalls of 200 to 400 ms match TCP's minimum retransmission timeout, so lowering it seemed promising. The main job ran at 200 per second,
+with row reuse and a 120 ms deadline, in a network namespace that dropped 0.2% of all packets and added no delay. Alternating runs of 20 s:
+
+| `rto_min` | Complete | p99.9, ms |
+| --- | --- | --- |
+| 200 ms, the default | 100%, 100%, 100% | 86, 88, 79 |
+| 20 ms | 100%, 99.95%, 74.6% | 67, 102, 174 |
+
+Hedges already hide isolated losses, so nothing was changed. The last run was overloaded while other work shared the machine; whether the
+setting contributed is unknown. A first run on the cold cluster, without loss, refused 91 of 2,018.
