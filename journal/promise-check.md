@@ -108,3 +108,44 @@ and were measured with seeds 1 to 6.
 The reason holds: the loss is almost all idle time, although the first case's limit is three. The bounds still reject the first
 release, which completed 0% (hedging-and-admission.md). The idle time is a cost of the latency target, not a limit of the link:
 with one queue, the same loads complete 83 to 90%.
+
+## Store replicas
+
+All of this ran at b617ccb, on 4 to 8 cores, with Valkey 9.1. Each run was made once.
+
+`bin/check-promises` passed: 3.0 million scores, and none of 10,071 requests to running roots late or incomplete. Its store has no
+replicas, so a separate black-box check, which is not in the repository, covered them. It starts 3 shards with one replica each and a
+`cluster-node-timeout` of 2 s, and 2 roots with 1 MB caches. It sends about 180 requests and up to 80 writes or deletions per second
+over HTTP, and reads every changed entity from both roots 30 s after the last change. Seven errors inserted into its record each
+added violations of the expected kind. The table counts responses about 40 entities that exist and never change.
+
+| Run | Fault | Times | Incomplete responses | Entities with a lost change |
+| --- | --- | --- | --- | --- |
+| 1 | A primary paused for 1.2 s | 3 | 0 of 707 | 0 |
+| 1 | A primary paused until replaced, with a 15 s node timeout | 1 | 0 of 1,610 | 0 |
+| 1 | A replica paused or killed | 6 | 0 of 2,592 | 0 |
+| 1, 2 | `CLUSTER FAILOVER`; none of 1,330 changes failed | 8 | 0 of 1,280 | 0 |
+| 2, 3 | A primary killed, or paused until replaced | 6 | 4 of 5,892 | 0 |
+| 1 | The same, 2 s after the shard's planned failover | 6 | **1,569 of 3,242** | 0 |
+| 2 | The same, 2 s after the previous primary rejoined as a replica | 2 | **354 of 1,032** | 0 |
+| 3 | A replica paused for 7 s, then its primary for 1.2 s | 1 | 31 of 767 | 0 |
+| 3 | A replica killed, and restarted as its primary is killed; it was not elected | 1 | 689 of 1,324 | 0 |
+| 3 | A replica paused for 7 s, and resumed as its primary is killed | 1 | 207 of 1,291 | **24** |
+
+The last three faults leave no current server, so their incomplete responses are expected. Runs 1 and 2 had 45,990 requests, 2.0 million
+scores and 13,029 acknowledged write or delete calls, with no wrong score, silent partial response, stale row or false absence.
+
+| Finding | Evidence | Cause |
+| --- | --- | --- |
+| A failover can lose acknowledged writes. | The last row. `CLIENT KILL` closed the replication link after 4 s, so that socket buffers did not deliver the later writes. The loss also showed as 40 stale reads on the writing root, 31 false absences and 9 unexpected scores. | The writer stops waiting for a replica that is declared failed, but Valkey elects that replica if it returns. |
+| Replicas are not read soon after a failover. | All 8 faults that followed a change of roles by 2 s. Kills 14 s and 39 s after a planned failover left 1 of 595 and 0 of 648 incomplete. | Not confirmed. The topology or checkpoint used for replica reads probably still has the old roles. |
+| A write just before a primary's death leaves its slot `FETCH_FAILED` on the writing root until the election. | One kill in run 2: 14 responses about recent changes, and one about unchanged entities. | Inferred from the code: no checkpoint is newer than the write. |
+| A root's first replica read can be late. | 3 responses about unchanged entities, in the first 30 ms of the first fault of runs 2 and 3. | Unknown. Class loading is a guess. |
+
+`ValkeyStoreTest.hedgedFetchesAreBoundedUntilStalledConnectionReconnects` now pauses the server while it fills the limit, and also
+requires that the stalled connection closes. It passes unmodified, and fails under both mutations:
+
+| Mutation | Failure |
+| --- | --- |
+| `ResponseTimeoutHandler` never closes the channel | The wait for recovery times out after 60 s. |
+| A hedge's success releases the first attempt's permit | The last fetch times out instead of being refused with "has not answered 1024 reads". |
