@@ -339,7 +339,7 @@ At 300 requests per second for 60 s, or 70 s in the last run. None had a wrong s
 
 **One machine cannot show the 99.9%.** An event that costs each of 950 processes 4 ms occupies 32 cores for a whole deadline. During the
 third run's canaries the machine was 3 to 9% idle, and the optimizing compiler was the busiest thread of both roots and leaves. The CPU
-time during the rollbacks was not captured. On separate machines, neither event had stood out.
+time during the rollbacks was not captured. On separate machines, the rollbacks and the registry's restart had not stood out.
 
 ### A shorter retransmission timeout
 

@@ -6,11 +6,12 @@ import static io.trimfan.store.FeatureStoreContract.createWrites;
 import static io.trimfan.store.StoreFutures.awaitResult;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.cluster.SlotHash;
-import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import java.io.IOException;
@@ -78,6 +79,15 @@ class ValkeyReplicasTest {
                     });
             return outageNanos > SECONDS.toNanos(3);
         });
+    }
+
+    @Test
+    void connectionToSilentPrimaryClosesBeforeItsReadsTimeOut() throws IOException {
+        primary.sendSignal("STOP");
+
+        assertThatThrownBy(this::fetchFirstRevision)
+                .isInstanceOf(TrimfanException.class)
+                .hasMessageNotContaining("Timeout");
     }
 
     @Test
@@ -170,8 +180,11 @@ class ValkeyReplicasTest {
         await().atMost(ValkeyServer.TIMEOUT).until(() -> fetchFirstRevision() != revisions[(int) REPLICATED_IDS[0]]);
         assertThat(replica.runCommand("CLUSTER FAILOVER TAKEOVER")).isEqualTo("+OK");
 
-        FeatureStoreContract.assertFailure(write, Code.UNAVAILABLE, "discarded its latest writes");
-        assertThat(fetchFirstRevision()).isEqualTo(revisions[(int) REPLICATED_IDS[0]]);
+        // Redis 7.0 also closes a connection that is blocked in WAIT.
+        assertThatThrownBy(() -> awaitResult(write)).hasMessageFindingMatch("(?i)discarded its latest writes|connect");
+        await().atMost(ValkeyServer.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> fetchFirstRevision() == revisions[(int) REPLICATED_IDS[0]]);
     }
 
     @Test
@@ -248,8 +261,9 @@ class ValkeyReplicasTest {
         assertThat(primary.runCommand("ACL SETUSER default -mget")).isEqualTo("+OK");
     }
 
+    /** SYNC stays denied, because a replica that falls back on it has no replication offset. */
     private void resumeReplication() throws IOException {
-        assertThat(primary.runCommand("ACL SETUSER default +psync +sync")).isEqualTo("+OK");
+        assertThat(primary.runCommand("ACL SETUSER default +psync")).isEqualTo("+OK");
     }
 
     private void stopReplication() throws IOException {
