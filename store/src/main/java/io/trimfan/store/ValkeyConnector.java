@@ -38,11 +38,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens and owns self-reconnecting connections to one server or cluster. */
 final class ValkeyConnector implements AutoCloseable {
+    static final Duration MIN_TOPOLOGY_REFRESH_INTERVAL = Duration.ofSeconds(1);
+
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
     private static final Duration TOPOLOGY_REFRESH_PERIOD = Duration.ofSeconds(30);
-    private static final Duration MIN_TOPOLOGY_REFRESH_INTERVAL = Duration.ofSeconds(1);
+
     private static final int THREAD_COUNT = 2;
 
     /**
@@ -139,7 +141,7 @@ final class ValkeyConnector implements AutoCloseable {
 
         StatefulRedisClusterConnection<byte[], byte[]> connection = client.connect(ByteArrayCodec.INSTANCE);
         clusterConnections.add(connection);
-        ValkeyShards shards = new ValkeyShards(connection);
+        ValkeyShards shards = new ValkeyShards(client, connection);
         shards.connectAllNodes();
         return new Connection(connection, connection.async(), shards);
     }

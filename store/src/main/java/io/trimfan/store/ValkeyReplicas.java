@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,6 +50,7 @@ final class ValkeyReplicas {
 
     private final ValkeyShards shards;
     private final ReadLimiter reads = new ReadLimiter(MAX_PENDING_READS);
+    private final AtomicLong nextRefreshNanos = new AtomicLong(System.nanoTime());
     private final Map<String, Checkpoint> checkpointsByPrimaryId = new ConcurrentHashMap<>();
 
     /** When this process last wrote to each hash slot. Its own writes must be visible to it at once. */
@@ -128,7 +130,11 @@ final class ValkeyReplicas {
 
     private @Nullable Checkpoint findCheckpoint(int slot) {
         Checkpoint checkpoint = checkpointsByPrimaryId.get(shards.getPrimaryId(slot));
-        return checkpoint != null && checkpoint.requestNanos - writeNanosBySlot.get(slot) >= 0 ? checkpoint : null;
+        return checkpoint != null
+                        && !checkpoint.replicas.isEmpty()
+                        && checkpoint.requestNanos - writeNanosBySlot.get(slot) >= 0
+                ? checkpoint
+                : null;
     }
 
     private static CompletableFuture<List<FallbackRow<byte[]>>> readReplica(
@@ -166,9 +172,19 @@ final class ValkeyReplicas {
     private CompletableFuture<Boolean> requestCheckpoints(List<Shard> selectedShards) {
         // A primary that does not answer keeps its previous checkpoint.
         return StoreFutures.combineAll(selectedShards.stream()
-                        .filter(shard -> !shard.replicas().isEmpty())
                         .map(shard -> StoreFutures.startOperation(() -> requestCheckpoint(shard))))
                 .handle((_, _) -> true);
+    }
+
+    /** This connection rarely gets a redirection, so Lettuce would notice a change of roles only after 30 s. */
+    private void refreshTopology() {
+        long nowNanos = System.nanoTime();
+        long dueNanos = nextRefreshNanos.get();
+        if (nowNanos - dueNanos >= 0
+                && nextRefreshNanos.compareAndSet(
+                        dueNanos, nowNanos + ValkeyConnector.MIN_TOPOLOGY_REFRESH_INTERVAL.toNanos())) {
+            var _ = shards.refreshTopology().thenCompose(_ -> requestAllCheckpoints());
+        }
     }
 
     private CompletableFuture<Void> requestCheckpoint(Shard shard) {
@@ -180,6 +196,9 @@ final class ValkeyReplicas {
                 .thenAccept(info -> {
                     if (info.isPrimary()) {
                         checkpointsByPrimaryId.put(shard.primaryId(), new Checkpoint(info, requestNanos, replicas));
+                    }
+                    if (!info.isPrimary() || info.replicaCount() > replicas.size()) {
+                        refreshTopology();
                     }
                 })
                 .thenCompose(_ -> StoreFutures.combineAll(replicas.stream()));

@@ -2,6 +2,7 @@ package io.trimfan.store;
 
 import com.google.common.net.HostAndPort;
 import io.lettuce.core.api.StatefulRedisConnection;
+import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode.NodeFlag;
@@ -15,13 +16,19 @@ import java.util.stream.Collectors;
 
 /** The servers of a cluster, as one connection last saw them. Thread-safe. */
 final class ValkeyShards {
+    private final RedisClusterClient client;
     private final StatefulRedisClusterConnection<byte[], byte[]> connection;
 
     /** {@code replicas} omits those that the cluster has declared failed. */
     record Shard(String primaryId, HostAndPort primary, List<HostAndPort> replicas) {}
 
-    ValkeyShards(StatefulRedisClusterConnection<byte[], byte[]> connection) {
+    ValkeyShards(RedisClusterClient client, StatefulRedisClusterConnection<byte[], byte[]> connection) {
+        this.client = client;
         this.connection = connection;
+    }
+
+    CompletableFuture<Void> refreshTopology() {
+        return client.refreshPartitionsAsync().toCompletableFuture();
     }
 
     List<Shard> getShards() {
@@ -32,7 +39,7 @@ final class ValkeyShards {
                         RedisClusterNode::getSlaveOf,
                         Collectors.mapping(ValkeyShards::getAddress, Collectors.toList())));
         return nodes.stream()
-                .filter(node -> node.getSlaveOf() == null)
+                .filter(node -> node.getSlaveOf() == null && !node.hasNoSlots())
                 .map(node -> new Shard(
                         node.getNodeId(),
                         getAddress(node),

@@ -188,12 +188,19 @@ class ValkeyReplicasTest {
     }
 
     @Test
-    void plannedFailoverFailsNoWrite() throws IOException {
+    void plannedFailoverFailsNoWriteAndSwapsTheRoles() throws IOException {
         assertThat(replica.runCommand("CLUSTER FAILOVER")).isEqualTo("+OK");
         await().atMost(ValkeyServer.TIMEOUT)
                 .until(() -> primary.runCommand("INFO replication").contains("role:slave"));
 
         assertThat(awaitResult(writeFirstRow())[0]).isEqualTo(fetchFirstRevision());
+
+        // Sooner than the periodic refresh of the topology, and without a read that could be redirected.
+        await().atMost(Duration.ofSeconds(25))
+                .until(() -> primary.runCommand("CLIENT LIST").contains(" flags=r "));
+        assertThat(replica.runCommand("ACL SETUSER default -mget")).isEqualTo("+OK");
+        await().atMost(ValkeyServer.TIMEOUT)
+                .until(() -> fetchFallbackRows(REPLICATED_IDS).size() == REPLICATED_IDS.length);
     }
 
     @Test
