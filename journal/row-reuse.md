@@ -179,3 +179,12 @@ A leaf may receive at most 1.1 times its required bytes, and keys add up to 27 b
 | 900 of 1 million candidates, uniform | 1.019 |
 | 100 of 20,000 candidates, uniform, with 20,000 updates per second requested | 1.023 |
 | 1 to 64 of 200,000 candidates, Zipf | 0.820 |
+
+## Failures were charged twice
+
+On two overloaded cores, `RowReuseTest` sent 0.67 of the required bytes, against its bound of 0.6. During a backlog, many transfers are
+recorded before their answers arrive. The cap discarded their savings, and each that then failed was still charged a whole frame, which
+takes 50 plain frames to repay. A failure now takes back only the credit that it received, plus its own bytes.
+
+Eight simultaneous runs on two cores each sent 47, 37, 37 and 49 kB per request before, and 26, 29, 44 and 36 kB after, of 59 kB required.
+In their last second they sent 12 to 29 kB before, and 10 to 12 kB after. With backlogs of 7 s or more, two runs still exceeded the bound.

@@ -59,6 +59,19 @@ The writer now waits for the replicas that `CLUSTER SLOTS` lists. On a demoted s
 one keeps `master_replid2` and proves that nothing was lost. The price is that a dead replica blocks writes until the cluster
 declares it failed. The last column above has this writer; its pause ended 37 s before the run did, and no row was stale.
 
+Loading 500,000 rows of 1.2 kB into those 8 shards fell from 159,000-181,000 to 123,000-134,000 rows per second, and writing one row
+rose from 2.4-2.8 to 4.6-5.6 ms, in four alternating runs on a shared machine.
+
+[The promise check](promise-check.md#store-replicas) still lost writes with two overlapping faults: a failed replica returned as its primary
+died, and was elected. Only refusing writes to a shard without a replica prevents that, which would stop them after every failover of a
+pair. That choice is left to the store's `min-replicas-to-write`; with it, one repetition of the scenario lost nothing.
+
+## Following a change of roles
+
+The same check found that replicas were not read for up to 30 s after a failover, because that connection gets no redirection. Refreshing
+the topology when a checkpoint contradicts it left 688 of 2,573 responses incomplete, in four kills. A shard briefly has no known replica
+after a failover, and such shards got no checkpoints. With checkpoints for every shard, the same sequence left 0 of 2,473.
+
 ## Topology refreshes
 
 Lettuce asks every node for the whole topology every 30 s, on each of a root's three clients. A process that fetched 20 keys ten

@@ -35,7 +35,8 @@ final class Transfer {
     private @Nullable PayloadContent content;
     private PayloadFactory.@Nullable ReusableRows reusable;
     private boolean firstRouting;
-    private int queryLength;
+    private int reuseBytes;
+    private double reuseCreditBytes;
 
     Transfer(
             FanOut fanOut, LeafConnection connection, AttemptKind kind, Signature signature, AttemptListener listener) {
@@ -74,8 +75,8 @@ final class Transfer {
             content = reusable.content();
             CacheQuery query = new CacheQuery(fanOut.getInput().requestId(), signature.getId(), payloads.buildQuery());
             long sentNanos = fanOut.getNanoTime();
-            queryLength = connection.sendQuery(query, signature, listener);
-            recordFrame(sentNanos, queryLength, 0);
+            reuseBytes = connection.sendQuery(query, signature, listener);
+            recordFrame(sentNanos, reuseBytes, 0);
         }
     }
 
@@ -83,16 +84,16 @@ final class Transfer {
         if (reusable == null) {
             // A row was evicted after the query, or its hash collided. That is rare unless the leaf's cache is too
             // small.
-            connection.getReuseBudget().recordFailure(getContent().requiredBytes());
+            connection.getReuseBudget().recordFailure(reuseBytes, reuseCreditBytes);
             sendColumns(signature);
             return;
         }
         ReusePayload rows = reusable.rows();
         reusable = null;
-        int length = sendRequest(signature, true, payloads.buildRows(rows, rows.toRows(indexes)));
-        connection
+        reuseBytes += sendRequest(signature, true, payloads.buildRows(rows, rows.toRows(indexes)));
+        reuseCreditBytes = connection
                 .getReuseBudget()
-                .recordTransfer(queryLength + length, getContent().requiredBytes());
+                .recordTransfer(reuseBytes, getContent().requiredBytes());
     }
 
     private void sendColumns(Signature payloadSignature) {

@@ -1,5 +1,7 @@
 package io.trimfan.root.replica;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
 /**
  * Decides whether a connection may try row reuse. Keys make a frame larger than a plain one when the leaf lacks most
  * rows, so a trial must be paid for in advance: from the savings of earlier frames, or from 2% of plain frames' bytes.
@@ -23,14 +25,21 @@ public final class ReuseBudget {
         return balanceBytes >= rowCount * MAX_OVERHEAD_BYTES_PER_ROW;
     }
 
-    /** Charges the plain frame that had to follow a reuse frame. */
-    public void recordFailure(int requiredBytes) {
-        balanceBytes -= requiredBytes;
+    /**
+     * Turns a recorded transfer into a loss, because a plain frame had to follow it. Only the credit that it received is
+     * taken back. Otherwise the savings that the cap discarded would be charged again, and keep reuse off for far longer.
+     */
+    public void recordFailure(int sentBytes, double creditBytes) {
+        balanceBytes -= creditBytes + sentBytes;
     }
 
-    public void recordTransfer(int sentBytes, int requiredBytes) {
-        balanceBytes = Math.min(
-                balanceBytes + ALLOWED_RATIO * requiredBytes - sentBytes,
-                Math.max(balanceBytes, (double) MAX_SAVED_FRAME_COUNT * requiredBytes));
+    /** Returns the change of the balance. */
+    @CanIgnoreReturnValue
+    public double recordTransfer(int sentBytes, int requiredBytes) {
+        double creditBytes = Math.min(
+                ALLOWED_RATIO * requiredBytes - sentBytes,
+                Math.max(0, (double) MAX_SAVED_FRAME_COUNT * requiredBytes - balanceBytes));
+        balanceBytes += creditBytes;
+        return creditBytes;
     }
 }

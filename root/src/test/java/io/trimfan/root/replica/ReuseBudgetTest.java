@@ -2,6 +2,8 @@ package io.trimfan.root.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class ReuseBudgetTest {
@@ -14,6 +16,19 @@ class ReuseBudgetTest {
         assertThat(measureRatio(30_000)).isBetween(0.3, 0.32);
         assertThat(measureRatio(124_000)).isBetween(1.0, 1.03);
         assertThat(measureRatio(30_000)).isLessThan(0.35);
+    }
+
+    @Test
+    void concurrentFailuresCostOnlyTheBytesThatTheySent() {
+        assertThat(measureRatio(10_000)).isLessThan(0.2);
+
+        double[] credits = DoubleStream.generate(() -> budget.recordTransfer(10_000, REQUIRED_BYTES))
+                .limit(20)
+                .toArray();
+        Arrays.stream(credits, 0, 10).forEach(credit -> budget.recordFailure(10_000, credit));
+        assertThat(budget.isReuseAffordable(900)).isTrue();
+        Arrays.stream(credits, 10, 20).forEach(credit -> budget.recordFailure(10_000, credit));
+        assertThat(budget.isReuseAffordable(900)).isFalse();
     }
 
     private double measureRatio(int reuseFrameBytes) {
