@@ -149,3 +149,35 @@ requires that the stalled connection closes. It passes unmodified, and fails und
 | --- | --- |
 | `ResponseTimeoutHandler` never closes the channel | The wait for recovery times out after 60 s. |
 | A hedge's success releases the first attempt's permit | The last fetch times out instead of being refused with "has not answered 1024 reads". |
+
+### After the fixes
+
+Both checks ran once more at 1e10fcd, at the same time, on 4 cores each. `bin/check-promises` passed: 3.6 million scores, none of
+11,708 requests to running roots late or incomplete, and at most 1.002 times the required bytes, or 0.323 with row reuse.
+
+The repetition of run 1 had 24,751 requests, 1.2 million scores and 5,796 acknowledged write or delete calls, with no wrong score,
+late or silent partial response, stale row, false absence or lost change. Another 596 calls failed with 503 during faults of a primary.
+The seven inserted errors added violations of every expected kind.
+
+| Fault | Times | Incomplete responses |
+| --- | --- | --- |
+| A primary paused for 1.2 s, or until replaced with a 15 s node timeout | 4 | 0 of 2,569 |
+| A replica paused or killed | 6 | 0 of 2,623 |
+| `CLUSTER FAILOVER`; none of 1,035 changes failed | 6 | 0 of 1,016 |
+| A primary killed, or paused until replaced, 2 s after the shard's planned failover | 6 | **1 of 3,483**, from 1,569 of 3,242 |
+
+That response listed 17 of 40 entities as `FETCH_FAILED` after 2 ms. Its request began 36 ms after an election, as the paused primary
+resumed. A request about recent changes, 2 ms earlier on the same root, also had an existing entity unscored. The checker reports both as
+violations of availability. The cause is unknown.
+
+Three changes to `ValkeyReplicasTest` were reviewed, and the last two also mutated, with Valkey 9.1.
+
+| Case | As strict? | Fails if | Still passes if |
+| --- | --- | --- | --- |
+| Replication resumes with `SYNC` denied | Yes. No assertion changed. | | |
+| A write that only the demoted primary has | **No.** It no longer requires `UNAVAILABLE`, accepts any message with "connect" on every server, and retries the final read for 60 s. | The write is acknowledged. | Its error code is `TOO_LARGE`. |
+| A planned failover | Stricter. It only gained assertions. | A checkpoint never refreshes the topology. | Shards without a known replica get no checkpoint. |
+
+The change to `ReuseBudget` was reviewed by reading, and keeps promise 4. A failed reuse transfer and its plain frame together change the
+balance by at most 1.02 times the required bytes minus the sent bytes, and the cap is arithmetically the same as before. Two gaps
+predate it: concurrent trials reserve no balance, and a cache query is not charged if its attempt is abandoned before the answer.
