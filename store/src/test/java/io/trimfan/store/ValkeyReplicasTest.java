@@ -12,6 +12,7 @@ import static org.awaitility.Awaitility.await;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.cluster.SlotHash;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import java.io.IOException;
@@ -180,11 +181,16 @@ class ValkeyReplicasTest {
         await().atMost(ValkeyServer.TIMEOUT).until(() -> fetchFirstRevision() != revisions[(int) REPLICATED_IDS[0]]);
         assertThat(replica.runCommand("CLUSTER FAILOVER TAKEOVER")).isEqualTo("+OK");
 
-        // Redis 7.0 also closes a connection that is blocked in WAIT.
-        assertThatThrownBy(() -> awaitResult(write)).hasMessageFindingMatch("(?i)discarded its latest writes|connect");
-        await().atMost(ValkeyServer.TIMEOUT)
-                .ignoreExceptions()
-                .until(() -> fetchFirstRevision() == revisions[(int) REPLICATED_IDS[0]]);
+        if (primary.runCommand("INFO server").contains("redis_version:7.0.")) {
+            // That version also closes a connection that is blocked in WAIT.
+            FeatureStoreContract.assertFailure(write, Code.UNAVAILABLE, "feature store");
+            assertThatThrownBy(() -> awaitResult(write))
+                    .hasMessageFindingMatch("(?i)discarded its latest writes|connect");
+            await().atMost(ValkeyServer.TIMEOUT).ignoreExceptions().untilAsserted(this::fetchFirstRevision);
+        } else {
+            FeatureStoreContract.assertFailure(write, Code.UNAVAILABLE, "discarded its latest writes");
+        }
+        assertThat(fetchFirstRevision()).isEqualTo(revisions[(int) REPLICATED_IDS[0]]);
     }
 
     @Test
@@ -195,9 +201,7 @@ class ValkeyReplicasTest {
 
         assertThat(awaitResult(writeFirstRow())[0]).isEqualTo(fetchFirstRevision());
 
-        // Sooner than the periodic refresh of the topology, and without a read that could be redirected.
-        await().atMost(Duration.ofSeconds(25))
-                .until(() -> primary.runCommand("CLIENT LIST").contains(" flags=r "));
+        waitForReplicaConnection(primary);
         assertThat(replica.runCommand("ACL SETUSER default -mget")).isEqualTo("+OK");
         await().atMost(ValkeyServer.TIMEOUT)
                 .until(() -> fetchFallbackRows(REPLICATED_IDS).size() == REPLICATED_IDS.length);
@@ -249,6 +253,17 @@ class ValkeyReplicasTest {
 
     private CompletableFuture<long[]> writeFirstRow() {
         return store.writeRows(CANDIDATE, createWrites(REPLICATED_IDS[0], 1, createGroup("tags")));
+    }
+
+    @Test
+    void firstReplicaOfAShardIsDiscovered() throws IOException {
+        waitForReplicaConnection(cluster.addReplica(cluster.getPrimaries().getLast()));
+    }
+
+    /** Fails unless the store connects sooner than its periodic refresh of the topology would. */
+    private static void waitForReplicaConnection(ValkeyServer server) {
+        await().atMost(Duration.ofSeconds(20))
+                .until(() -> server.runCommand("CLIENT LIST").contains(" flags=r "));
     }
 
     private long fetchFirstRevision() {
