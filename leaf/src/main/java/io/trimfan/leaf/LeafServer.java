@@ -31,7 +31,7 @@ public final class LeafServer implements AutoCloseable {
      * The health endpoint reports readiness this much later, once the roots have reconnected and read the announcement.
      * Otherwise a rolling restart could withdraw the other replica first.
      */
-    private static final Duration RECONNECT_GRACE_PERIOD = Duration.ofSeconds(1);
+    private static final Duration RECONNECT_GRACE_PERIOD = Duration.ofSeconds(3);
 
     private final LeafOptions options;
     private final NodeOptions node;
