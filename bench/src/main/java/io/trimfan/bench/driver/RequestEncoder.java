@@ -67,6 +67,7 @@ final class RequestEncoder {
                     case INT8, INT32, INT64 -> FeatureColumn.INTS_FIELD_NUMBER;
                     case FLOAT16, FLOAT32 -> FeatureColumn.FLOATS_FIELD_NUMBER;
                     case FLOAT64 -> FeatureColumn.DOUBLES_FIELD_NUMBER;
+                    case STRING -> throw new IllegalArgumentException("type=string cannot be generated");
                 });
         writeElements(feature, nonNullSeeds);
         writer.endField(elements);
@@ -113,6 +114,7 @@ final class RequestEncoder {
                 writer.writeVarint(CodedOutputStream.encodeZigZag64(feature.getLong(rowSeed, index)));
             case FLOAT16, FLOAT32 -> writer.writeFixed32(Float.floatToRawIntBits(feature.getFloat(rowSeed, index)));
             case FLOAT64 -> writer.writeFixed64(Double.doubleToRawLongBits(feature.getDouble(rowSeed, index)));
+            case STRING -> throw new IllegalArgumentException("type=string cannot be generated");
         }
     }
 }

@@ -34,6 +34,7 @@ public record LinearSpec(float bias, List<Term> terms) implements ModelSpec {
             case INT32 -> 0x1p31f;
             case INT64 -> definition.list() ? 1 : 0x1p63f;
             case BOOL, FLOAT16, FLOAT32, FLOAT64 -> 1;
+            case STRING -> throw new IllegalArgumentException("type=string cannot be generated");
         };
         int weightCount = definition.list()
                 ? random.nextInt(MIN_BUCKET_COUNT, MAX_BUCKET_COUNT + 1)

@@ -29,6 +29,9 @@ public record FeatureFamily(
         @Nullable Double nullFraction) {
 
     public FeatureFamily {
+        if (type == ValueType.STRING) {
+            throw invalidArgument("type=string cannot be generated, expected one of %s", ValueType.NUMERIC_TYPES);
+        }
         checkAtLeast("count", count, 1);
         checkRange("dimension", dimension, 0, Feature.MAX_DIMENSION);
         if (meanListLength != null) {

@@ -58,6 +58,7 @@ class RequestEncoderTest {
                     case INT8, INT32, INT64 -> column.addInts(feature.getLong(rowSeed, index));
                     case FLOAT16, FLOAT32 -> column.addFloats(feature.getFloat(rowSeed, index));
                     case FLOAT64 -> column.addDoubles(feature.getDouble(rowSeed, index));
+                    case STRING -> throw new IllegalArgumentException("type=string cannot be generated");
                 }
             }
         }

@@ -48,7 +48,7 @@ record StoreSample(Map<Scope, List<Row>> rowsByScope) {
         return size;
     }
 
-    /** A feature without a value, such as an inline one, counts as non-null, and as empty if it is a list. */
+    /** A feature without a value, such as an inline one, counts as non-null, and as empty if its length varies. */
     private static double computeSize(FeatureGroup group, Map<String, FeatureValue> values) {
         double size = 0;
         for (Feature feature : group.features()) {
@@ -57,9 +57,9 @@ record StoreSample(Map<Scope, List<Row>> rowsByScope) {
                 size += 1.0 / Byte.SIZE;
             }
             if (value == null || !value.isNull()) {
-                int listLength = value == null ? 0 : value.getLength();
+                int length = value == null ? 0 : value.getLength();
                 int width = feature.type().getByteWidth();
-                size += feature.list() ? Integer.BYTES + listLength * width : feature.getElementCount() * width;
+                size += feature.isVariableLength() ? Integer.BYTES + length * width : feature.getElementCount() * width;
             }
         }
         return size;

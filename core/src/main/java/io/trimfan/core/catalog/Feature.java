@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The immutable definition of one feature. Names are unique across scopes.
  *
- * @param dimension the length of a fixed-length vector, or 0 for a scalar or list
+ * @param dimension the length of a fixed-length vector, or 0 for a scalar, list or string
  * @param list whether the value is a variable-length list of {@code int64} IDs
  * @param nullable whether the whole value may be null; single elements never are
  */
@@ -30,6 +30,7 @@ public record Feature(
     public static final int MAX_NAME_LENGTH = 256;
     public static final int MAX_DIMENSION = 16_384;
     public static final int MAX_LIST_LENGTH = 65_536;
+    public static final int MAX_STRING_SIZE = 65_536;
 
     /** The order of features in groups, signatures and payloads. */
     public static final Comparator<Feature> CANONICAL_ORDER =
@@ -47,6 +48,10 @@ public record Feature(
         }
         if (list && (type != ValueType.INT64 || dimension != 0)) {
             throw invalidArgument("feature '%s' is a list, which requires type int64 and no dimension", name);
+        }
+        if (type == ValueType.STRING && dimension != 0) {
+            throw invalidArgument(
+                    "feature '%s' has type string and dimension=%d, expected no dimension", name, dimension);
         }
     }
 
@@ -87,18 +92,36 @@ public record Feature(
         return new Feature(name, scope, type, dimension, list, true, group);
     }
 
-    /** Returns the number of elements in a value that is not a list: 1 for a scalar. */
+    /** Returns the number of elements in a value of fixed length: 1 for a scalar. */
     @JsonIgnore
     public int getElementCount() {
         return Math.max(dimension, 1);
     }
 
+    /** Whether a value is one number: not a vector, a list or a string. */
     @JsonIgnore
     public boolean isScalar() {
-        return dimension == 0 && !list;
+        return dimension == 0 && !isVariableLength();
     }
 
-    /** Returns the size in bytes of a non-null value that is not a list. */
+    @JsonIgnore
+    public boolean isString() {
+        return type == ValueType.STRING;
+    }
+
+    /** Whether each value is stored with an int32 length: the IDs of a list, or the UTF-8 bytes of a string. */
+    @JsonIgnore
+    public boolean isVariableLength() {
+        return list || isString();
+    }
+
+    /** Returns the largest number of elements in a variable-length value. */
+    @JsonIgnore
+    public int getMaxLength() {
+        return list ? MAX_LIST_LENGTH : MAX_STRING_SIZE;
+    }
+
+    /** Returns the size in bytes of a non-null value of fixed length. */
     @JsonIgnore
     public int getValueSize() {
         return getElementCount() * type.getByteWidth();

@@ -1,9 +1,11 @@
 package io.trimfan.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.collect.ImmutableList;
+import java.util.EnumSet;
 import java.util.Locale;
 
-/** The type of a scalar, or of each element of a vector or list. */
+/** The type of a scalar, or of each element of a vector or list. The elements of a string are its UTF-8 bytes. */
 public enum ValueType {
     BOOL(1),
     INT8(1),
@@ -11,7 +13,11 @@ public enum ValueType {
     INT64(8),
     FLOAT16(2),
     FLOAT32(4),
-    FLOAT64(8);
+    FLOAT64(8),
+    STRING(1);
+
+    /** Every type but {@link #STRING}. */
+    public static final ImmutableList<ValueType> NUMERIC_TYPES = ImmutableList.copyOf(EnumSet.range(BOOL, FLOAT64));
 
     private final int byteWidth;
 

@@ -7,29 +7,32 @@ import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.value.ElementCodec;
 import io.trimfan.core.value.FeatureValue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * The immutable, range-checked values of one feature for consecutive rows, already in payload format.
  */
 public final class Column implements ColumnRun {
-    private static final int[] NO_LISTS = {};
+    private static final int[] NO_LENGTHS = {};
 
     /**
      * How the concatenated elements of the non-null rows divide into rows.
      *
-     * @param listLengths one length per non-null row of a list feature, and empty for any other feature
+     * @param lengths one length per non-null row of a variable-length feature, and empty for any other feature
      */
     @SuppressWarnings("ArrayRecordComponent") // A parameter object, which is neither kept nor compared.
-    public record Shape(int rowCount, int elementCount, BitSet nullRows, int[] listLengths) {
+    public record Shape(int rowCount, int elementCount, BitSet nullRows, int[] lengths) {
         /** Returns the shape of scalars or vectors with no null row. */
         public static Shape of(int rowCount, int elementCount) {
-            return new Shape(rowCount, elementCount, new BitSet(0), NO_LISTS);
+            return new Shape(rowCount, elementCount, new BitSet(0), NO_LENGTHS);
         }
     }
 
@@ -38,7 +41,7 @@ public final class Column implements ColumnRun {
     private final int valueCount;
     private final byte[] presence;
     private final byte[] values;
-    private final int[] listOffsets;
+    private final int[] elementOffsets;
 
     /** Validates {@code shape}, and leaves the elements for the factory to fill. */
     private Column(Feature feature, Shape shape) {
@@ -53,41 +56,61 @@ public final class Column implements ColumnRun {
                 row = shape.nullRows().nextSetBit(row + 1)) {
             Bytes.clearBit(presence, row);
         }
-        int[] lengths = shape.listLengths();
+        int[] lengths = shape.lengths();
         int offset = lengths.length * Integer.BYTES;
         values = new byte
                 [Bytes.checkSize(
                         offset + (long) shape.elementCount() * feature.type().getByteWidth())];
-        listOffsets = new int[lengths.length];
+        elementOffsets = new int[lengths.length];
         for (int index = 0; index < lengths.length; index++) {
             Bytes.setInt(values, index * Integer.BYTES, lengths[index]);
-            listOffsets[index] = offset;
-            offset += lengths[index] * Long.BYTES;
+            elementOffsets[index] = offset;
+            offset += lengths[index] * feature.type().getByteWidth();
         }
     }
 
     public static Column of(Feature feature, List<FeatureValue> rows) {
         BitSet nullRows = new BitSet();
-        long[] elements = new long
-                [Bytes.checkSize(
-                        rows.stream().mapToLong(FeatureValue::getLength).sum())];
+        List<FeatureValue> values = new ArrayList<>(rows.size());
+        long elementCount = 0;
         int row = 0;
-        int elementCount = 0;
         for (FeatureValue value : rows) {
             value.checkAssignableTo(feature);
             nullRows.set(row++, value.isNull());
-            for (int index = 0; index < value.getLength(); index++) {
-                elements[elementCount++] = value.getEncoded(index);
+            if (!value.isNull()) {
+                values.add(value);
+                elementCount += value.getLength();
             }
         }
-        int[] listLengths = feature.list()
-                ? rows.stream()
-                        .filter(value -> !value.isNull())
-                        .mapToInt(FeatureValue::getLength)
-                        .toArray()
-                : NO_LISTS;
-        return ofEncoded(
-                feature, new Shape(rows.size(), elementCount, nullRows, listLengths), index -> elements[index]);
+        if (!feature.isVariableLength()) {
+            int stride = feature.getElementCount();
+            Shape shape = new Shape(rows.size(), Bytes.checkSize(elementCount), nullRows, NO_LENGTHS);
+            return ofEncoded(feature, shape, index -> values.get(index / stride).getEncoded(index % stride));
+        }
+        int[] lengths = values.stream().mapToInt(FeatureValue::getLength).toArray();
+        Column column = new Column(feature, new Shape(rows.size(), Bytes.checkSize(elementCount), nullRows, lengths));
+        for (int index = 0; index < lengths.length; index++) {
+            values.get(index).copyElements(column.values, column.elementOffsets[index]);
+        }
+        return column;
+    }
+
+    /** Converts one string per row that is not in {@code nullRows}. */
+    public static Column ofStrings(Feature feature, int rowCount, BitSet nullRows, List<String> strings) {
+        int valueCount = rowCount - nullRows.cardinality();
+        if (strings.size() != valueCount) {
+            throw invalidArgument(
+                    "feature '%s' has %d strings, expected %d: one per non-null row",
+                    feature.name(), strings.size(), valueCount);
+        }
+        Iterator<String> remaining = strings.iterator();
+        return of(
+                feature,
+                IntStream.range(0, rowCount)
+                        .mapToObj(row -> nullRows.get(row)
+                                ? FeatureValue.NULL
+                                : FeatureValue.ofString(feature, remaining.next()))
+                        .toList());
     }
 
     /** Converts integers, given row by row. */
@@ -115,7 +138,8 @@ public final class Column implements ColumnRun {
                 encoded[valueCount++] = ElementCodec.encodeDouble(feature, element);
             }
         }
-        return ofEncoded(feature, new Shape(shape.rowCount(), valueCount, nullRows, NO_LISTS), index -> encoded[index]);
+        return ofEncoded(
+                feature, new Shape(shape.rowCount(), valueCount, nullRows, NO_LENGTHS), index -> encoded[index]);
     }
 
     /** Equal to {@link #ofDoubles}, without a call per element for the common column of finite float32 scalars. */
@@ -147,7 +171,9 @@ public final class Column implements ColumnRun {
             return FeatureValue.NULL;
         }
         int valueIndex = feature.nullable() ? Bytes.countBits(presence, 0, row) : row;
-        int length = feature.list() ? Bytes.getInt(values, valueIndex * Integer.BYTES) : feature.getElementCount();
+        int length = feature.isVariableLength()
+                ? Bytes.getInt(values, valueIndex * Integer.BYTES)
+                : feature.getElementCount();
         return FeatureValue.ofEncoded(feature, length, index -> getElement(valueIndex, index));
     }
 
@@ -178,8 +204,8 @@ public final class Column implements ColumnRun {
 
     private long getElement(int valueIndex, int elementIndex) {
         int width = feature.type().getByteWidth();
-        int offset = feature.list()
-                ? listOffsets[valueIndex] + elementIndex * width
+        int offset = feature.isVariableLength()
+                ? elementOffsets[valueIndex] + elementIndex * width
                 : (elementIndex * valueCount + valueIndex) * width;
         return Bytes.getElement(values, offset, width);
     }
@@ -187,8 +213,8 @@ public final class Column implements ColumnRun {
     private static Column ofEncoded(Feature feature, Shape shape, IntToLongFunction elements) {
         Column column = new Column(feature, shape);
         int width = feature.type().getByteWidth();
-        int offset = shape.listLengths().length * Integer.BYTES;
-        // The stride is 1 for scalars and lists, which keep their order. Vectors become element-major.
+        int offset = shape.lengths().length * Integer.BYTES;
+        // The stride is 1 for scalars and variable-length values, which keep their order. Vectors become element-major.
         int stride = feature.getElementCount();
         for (int first = 0; first < stride; first++) {
             for (int index = first; index < shape.elementCount(); index += stride, offset += width) {
@@ -207,14 +233,14 @@ public final class Column implements ColumnRun {
         if (valueCount < shape.rowCount()) {
             ElementCodec.checkNullable(feature);
         }
-        int expectedListCount = feature.list() ? valueCount : 0;
-        if (shape.listLengths().length != expectedListCount) {
+        int expectedLengthCount = feature.isVariableLength() ? valueCount : 0;
+        if (shape.lengths().length != expectedLengthCount) {
             throw invalidArgument(
                     "feature '%s' has %d list lengths, expected %d",
-                    feature.name(), shape.listLengths().length, expectedListCount);
+                    feature.name(), shape.lengths().length, expectedLengthCount);
         }
-        long expectedElementCount = feature.list() ? 0 : (long) valueCount * feature.getElementCount();
-        for (int length : shape.listLengths()) {
+        long expectedElementCount = feature.isVariableLength() ? 0 : (long) valueCount * feature.getElementCount();
+        for (int length : shape.lengths()) {
             ElementCodec.checkLength(feature, length);
             expectedElementCount += length;
         }

@@ -22,8 +22,8 @@ import java.util.Objects;
  * A reusable, validated view of a payload. Not thread-safe.
  *
  * <p>A payload starts with the presence bits of all nullable columns, without padding between columns. Then come each
- * column's non-null values in signature order: vectors element-major, lists as int32 lengths followed by all IDs. User
- * and context columns have one row. A payload of zero candidates is empty, and has no user or context values either.
+ * column's non-null values in signature order: vectors element-major, lists and strings as int32 lengths followed by all
+ * elements. User and context columns have one row. A payload of zero candidates is empty, and has no user or context values either.
  *
  * <p>Every {@code featureIndex} is an index into the model's signature, so a scorer cannot reach other columns.
  */
@@ -33,7 +33,7 @@ public final class ColumnBatch {
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final int NULLABLE = 1;
-    private static final int LIST = 2;
+    private static final int VARIABLE_LENGTH = 2;
     private static final int PER_CANDIDATE = 4;
     private static final int READ_BY_MODEL = 8;
 
@@ -72,9 +72,9 @@ public final class ColumnBatch {
         firstBits = new long[columns.size() + 1];
         for (int column = 0; column < flags.length; column++) {
             Feature feature = columns.get(column);
-            valueSizes[column] = feature.list() ? Integer.BYTES : feature.getValueSize();
+            valueSizes[column] = feature.isVariableLength() ? Integer.BYTES : feature.getValueSize();
             flags[column] = (byte) ((feature.nullable() ? NULLABLE : 0)
-                    | (feature.list() ? LIST : 0)
+                    | (feature.isVariableLength() ? VARIABLE_LENGTH : 0)
                     | (feature.scope().isPerCandidate() ? PER_CANDIDATE : 0)
                     | (modelSignature.indexOf(feature.name()) >= 0 ? READ_BY_MODEL : 0));
         }
@@ -106,8 +106,10 @@ public final class ColumnBatch {
                 valueCount = countPresent(bit - valueCount, bit);
             }
             long end = offset + (long) valueCount * valueSizes[column];
-            if ((columnFlags & LIST) != 0 && end <= size) {
-                end += sumListLengths(payload, offset, valueCount) * Long.BYTES;
+            if ((columnFlags & VARIABLE_LENGTH) != 0 && end <= size) {
+                Feature feature = payloadSignature.getFeatures().get(column);
+                end += sumLengths(feature, payload, offset, valueCount)
+                        * feature.type().getByteWidth();
             }
             if (end > size) {
                 throw invalidArgument(
@@ -158,14 +160,14 @@ public final class ColumnBatch {
 
     /**
      * Returns the segment offset of a column. Element {@code e} of its {@code v}-th non-null value is {@code (e *
-     * valueCount + v) * byteWidth} further. For a list, it is the offset of {@code valueCount} int32 lengths.
+     * valueCount + v) * byteWidth} further. For a list or string, it is the offset of {@code valueCount} int32 lengths.
      */
     public int getValueOffset(int featureIndex) {
         return valueOffsets[columnByFeature[featureIndex]];
     }
 
-    /** Returns the segment offset of a list column's first ID. */
-    public int getListIdOffset(int featureIndex) {
+    /** Returns the segment offset of the first element of a list or string column. */
+    public int getFirstElementOffset(int featureIndex) {
         return getValueOffset(featureIndex) + getValueCount(featureIndex) * Integer.BYTES;
     }
 
@@ -207,10 +209,10 @@ public final class ColumnBatch {
         int valueIndex = feature.nullable() ? countPresent(firstBit, firstBit + columnRow) : columnRow;
         long offset = getValueOffset(featureIndex);
         long width = feature.type().getByteWidth();
-        if (feature.list()) {
+        if (feature.isVariableLength()) {
             int length = segment.get(INT, offset + (long) valueIndex * Integer.BYTES);
-            long firstId = sumListLengths(segment, offset, valueIndex);
-            return readValue(feature, length, getListIdOffset(featureIndex) + firstId * width, width);
+            long firstElement = sumLengths(feature, segment, offset, valueIndex);
+            return readValue(feature, length, getFirstElementOffset(featureIndex) + firstElement * width, width);
         }
         long stride = getValueCount(featureIndex) * width;
         return readValue(feature, feature.getElementCount(), offset + valueIndex * width, stride);
@@ -291,13 +293,15 @@ public final class ColumnBatch {
         return (columnFlags & PER_CANDIDATE) != 0 ? candidateCount : Math.min(candidateCount, 1);
     }
 
-    private static long sumListLengths(MemorySegment payload, long offset, int listCount) {
+    private static long sumLengths(Feature feature, MemorySegment payload, long offset, int valueCount) {
+        int maxLength = feature.getMaxLength();
         long sum = 0;
-        for (int index = 0; index < listCount; index++) {
+        for (int index = 0; index < valueCount; index++) {
             int length = payload.get(INT, offset + (long) index * Integer.BYTES);
-            if (length < 0 || length > Feature.MAX_LIST_LENGTH) {
+            if (length < 0 || length > maxLength) {
                 throw invalidArgument(
-                        "payload has a list of length=%d, expected 0 to %d", length, Feature.MAX_LIST_LENGTH);
+                        "payload has a value of length=%d for feature '%s', expected 0 to %d",
+                        length, feature.name(), maxLength);
             }
             sum += length;
         }

@@ -63,11 +63,11 @@ public final class PayloadBuilder {
     }
 
     private static void writeColumn(ByteArrayOutputStream output, Feature feature, List<FeatureValue> values) {
-        if (feature.list()) {
+        if (feature.isVariableLength()) {
             values.forEach(value -> writeInteger(output, value.getLength(), Integer.BYTES));
             for (FeatureValue value : values) {
                 for (int index = 0; index < value.getLength(); index++) {
-                    writeInteger(output, value.getEncoded(index), Long.BYTES);
+                    writeInteger(output, value.getEncoded(index), feature.type().getByteWidth());
                 }
             }
             return;

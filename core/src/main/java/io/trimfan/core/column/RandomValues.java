@@ -1,7 +1,9 @@
 package io.trimfan.core.column;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ImmutableList;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.value.ElementCodec;
@@ -16,6 +18,11 @@ import java.util.SplittableRandom;
 /** Seeded values for any feature, for JIT warm-up and tests. Integers span their type; floats are standard normal. */
 public final class RandomValues {
     private static final int MAX_LIST_LENGTH = 8;
+    private static final int MAX_STRING_PART_COUNT = 3;
+
+    // Few parts, so that strings repeat. They have every UTF-8 width, and text that other types would interpret.
+    private static final ImmutableList<String> STRING_PARTS =
+            ImmutableList.of("a", "7", "NaN", " ", "\",", "é", "日本", "📷", "landscape");
 
     private final SplittableRandom random;
     private final double nullFraction;
@@ -29,6 +36,9 @@ public final class RandomValues {
     public FeatureValue generateValue(Feature feature) {
         if (feature.nullable() && random.nextDouble() < nullFraction) {
             return FeatureValue.NULL;
+        }
+        if (feature.isString()) {
+            return FeatureValue.ofString(feature, generateString());
         }
         int length = feature.list() ? random.nextInt(MAX_LIST_LENGTH + 1) : feature.getElementCount();
         return FeatureValue.ofEncoded(feature, length, _ -> generateElement(feature));
@@ -58,6 +68,12 @@ public final class RandomValues {
         return rows;
     }
 
+    private String generateString() {
+        return random.ints(random.nextInt(MAX_STRING_PART_COUNT + 1), 0, STRING_PARTS.size())
+                .mapToObj(STRING_PARTS::get)
+                .collect(joining());
+    }
+
     private long generateElement(Feature feature) {
         return switch (feature.type()) {
             case BOOL -> random.nextInt(2);
@@ -65,6 +81,7 @@ public final class RandomValues {
             case INT32 -> random.nextInt();
             case INT64 -> random.nextLong();
             case FLOAT16, FLOAT32, FLOAT64 -> ElementCodec.encodeDouble(feature, random.nextGaussian());
+            case STRING -> throw new IllegalArgumentException("type=string has no independent elements");
         };
     }
 }

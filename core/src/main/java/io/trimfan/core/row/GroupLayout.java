@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * presence bits      one per nullable feature; each sparse section, and the variable section, starts at a new byte
  * fixed sections     non-nullable scalars and vectors, one section per element width: 8, 4, 2, 1
  * sparse sections    the non-null values of nullable scalars, one section per width: 8, 4, 2, 1
- * variable section   non-null nullable vectors, and non-null lists as an int32 length and the IDs
+ * variable section   non-null nullable vectors, and non-null lists and strings as an int32 length and the elements
  * </pre>
  *
  * Features are in canonical order within a section. Sections of one width let {@link GroupTransposer} move whole words
@@ -190,10 +190,10 @@ public final class GroupLayout {
             if (!isPresent(index, bytes, offset)) {
                 continue;
             }
-            if (features[index].list()
+            if (features[index].isVariableLength()
                     && (position + Integer.BYTES > size
                             || Integer.toUnsignedLong(Bytes.getInt(bytes, offset + (int) position))
-                                    > Feature.MAX_LIST_LENGTH)) {
+                                    > features[index].getMaxLength())) {
                 return false;
             }
             position += getVariableSize(index, bytes, offset + (int) position);
@@ -206,10 +206,13 @@ public final class GroupLayout {
         return bit < 0 || Bytes.isBitSet(bytes, groupOffset, bit);
     }
 
-    /** Returns the size of the non-null value at {@code valueOffset}, including a list's length. */
+    /** Returns the size of the non-null value at {@code valueOffset}, including the length of a list or string. */
     int getVariableSize(int featureIndex, byte[] bytes, int valueOffset) {
         Feature feature = features[featureIndex];
-        return feature.list() ? Integer.BYTES + Bytes.getInt(bytes, valueOffset) * Long.BYTES : feature.getValueSize();
+        return feature.isVariableLength()
+                ? Integer.BYTES
+                        + Bytes.getInt(bytes, valueOffset) * feature.type().getByteWidth()
+                : feature.getValueSize();
     }
 
     int checkGroupSize(long size) {
@@ -221,7 +224,7 @@ public final class GroupLayout {
     }
 
     static boolean isFixed(Feature feature) {
-        return !feature.nullable() && !feature.list();
+        return !feature.nullable() && !feature.isVariableLength();
     }
 
     static boolean isSparse(Feature feature) {

@@ -62,7 +62,7 @@ public final class GroupReader implements ColumnSource {
         }
         Feature feature = layout.features[featureIndex];
         int width = feature.type().getByteWidth();
-        int headerSize = feature.list() ? Integer.BYTES : 0;
+        int headerSize = feature.isVariableLength() ? Integer.BYTES : 0;
         int start = groupOffset + offsets[featureIndex] + headerSize;
         int length = (sizes[featureIndex] - headerSize) / width;
         return FeatureValue.ofEncoded(feature, length, index -> Bytes.getElement(bytes, start + index * width, width));

@@ -22,7 +22,7 @@ public final class GroupWriter {
     private final boolean[] missing;
     private final boolean[] noneMissing;
 
-    // Where a vector or list is staged: the prefix, or its own array if it belongs to the variable section.
+    // Where a vector, list or string is staged: the prefix, or its own array if it belongs to the variable section.
     private final byte[][] buffers;
 
     public GroupWriter(GroupLayout layout) {
@@ -64,9 +64,11 @@ public final class GroupWriter {
         }
     }
 
-    /** Sets a scalar from decimal text; {@code NaN} sets a nullable one to null. */
+    /** Sets a string, or a scalar from decimal text; {@code NaN} sets a nullable scalar to null. */
     public void setText(int featureIndex, String text) {
-        if (ElementCodec.isNull(features[featureIndex], text)) {
+        if (features[featureIndex].isString()) {
+            setValue(featureIndex, FeatureValue.ofString(features[featureIndex], text));
+        } else if (ElementCodec.isNull(features[featureIndex], text)) {
             setNull(featureIndex);
         } else {
             setScalar(featureIndex, ElementCodec.encodeText(features[featureIndex], text));
@@ -77,7 +79,7 @@ public final class GroupWriter {
     public void setLongs(int featureIndex, long[] values, int offset, int length) {
         Feature feature = features[featureIndex];
         int width = feature.type().getByteWidth();
-        int start = reserveElements(featureIndex, length);
+        int start = reserveArray(featureIndex, length);
         for (int index = 0; index < length; index++) {
             long element = ElementCodec.encodeLong(feature, values[offset + index]);
             Bytes.setElement(buffers[featureIndex], start + index * width, width, element);
@@ -88,7 +90,7 @@ public final class GroupWriter {
     public void setDoubles(int featureIndex, double[] values, int offset, int length) {
         Feature feature = features[featureIndex];
         int width = feature.type().getByteWidth();
-        int start = reserveElements(featureIndex, length);
+        int start = reserveArray(featureIndex, length);
         for (int index = 0; index < length; index++) {
             long element = ElementCodec.encodeDouble(feature, values[offset + index]);
             Bytes.setElement(buffers[featureIndex], start + index * width, width, element);
@@ -103,11 +105,8 @@ public final class GroupWriter {
         } else if (feature.isScalar()) {
             setScalar(featureIndex, value.getEncoded(0));
         } else {
-            int width = feature.type().getByteWidth();
             int start = reserveElements(featureIndex, value.getLength());
-            for (int index = 0; index < value.getLength(); index++) {
-                Bytes.setElement(buffers[featureIndex], start + index * width, width, value.getEncoded(index));
-            }
+            value.copyElements(buffers[featureIndex], start);
         }
     }
 
@@ -149,12 +148,17 @@ public final class GroupWriter {
         }
     }
 
-    /** Marks a vector or list as set, and returns the offset of its first element in its buffer. */
-    private int reserveElements(int featureIndex, int length) {
+    private int reserveArray(int featureIndex, int length) {
         Feature feature = features[featureIndex];
-        if (feature.isScalar()) {
+        if (feature.isScalar() || feature.isString()) {
             throw invalidArgument("feature '%s' has an array value, expected a scalar", feature.name());
         }
+        return reserveElements(featureIndex, length);
+    }
+
+    /** Marks a vector, list or string as set, and returns the offset of its first element in its buffer. */
+    private int reserveElements(int featureIndex, int length) {
+        Feature feature = features[featureIndex];
         ElementCodec.checkLength(feature, length);
         missing[featureIndex] = false;
         if (GroupLayout.isFixed(feature)) {
@@ -163,10 +167,10 @@ public final class GroupWriter {
         if (feature.nullable()) {
             Bytes.setBit(prefix, layout.presenceBits[featureIndex]);
         }
-        int start = feature.list() ? Integer.BYTES : 0;
+        int start = feature.isVariableLength() ? Integer.BYTES : 0;
         buffers[featureIndex] = Bytes.ensureCapacity(
                 buffers[featureIndex], start + (long) length * feature.type().getByteWidth());
-        if (feature.list()) {
+        if (feature.isVariableLength()) {
             Bytes.setInt(buffers[featureIndex], 0, length);
         }
         return start;

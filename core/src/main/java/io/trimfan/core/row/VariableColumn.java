@@ -5,18 +5,18 @@ import io.trimfan.core.catalog.Feature;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One feature of the variable section: a list or a nullable vector. */
+/** One feature of the variable section: a list, a string or a nullable vector. */
 final class VariableColumn implements SectionColumns {
     private final GroupLayout layout;
     private final int featureIndex;
     private final Feature feature;
     private final ColumnBuffer columns;
 
-    /** Null for a list. */
+    /** Null for a list or string. */
     private final @Nullable MatrixTransposer vectorTransposer;
 
     private byte[] presence = new byte[0];
-    private byte[] listLengths = new byte[0];
+    private byte[] lengths = new byte[0];
 
     /** The elements of the non-null values in row order, in {@code [0, elementByteCount)}. */
     private byte[] elements = new byte[0];
@@ -30,8 +30,9 @@ final class VariableColumn implements SectionColumns {
         this.featureIndex = featureIndex;
         this.columns = columns;
         feature = layout.features[featureIndex];
-        vectorTransposer =
-                feature.list() ? null : new MatrixTransposer(feature.type().getByteWidth(), 0, feature.getValueSize());
+        vectorTransposer = feature.isVariableLength()
+                ? null
+                : new MatrixTransposer(feature.type().getByteWidth(), 0, feature.getValueSize());
     }
 
     @Override
@@ -41,7 +42,7 @@ final class VariableColumn implements SectionColumns {
         presenceSize = Math.ceilDiv(rowCount, Byte.SIZE);
         presence = Bytes.ensureCapacity(presence, presenceSize);
         Arrays.fill(presence, 0, presenceSize, (byte) 0);
-        listLengths = Bytes.ensureCapacity(listLengths, feature.list() ? (long) rowCount * Integer.BYTES : 0);
+        lengths = Bytes.ensureCapacity(lengths, feature.isVariableLength() ? (long) rowCount * Integer.BYTES : 0);
     }
 
     @Override
@@ -60,11 +61,11 @@ final class VariableColumn implements SectionColumns {
         if (feature.nullable()) {
             columns.setPresence(featureIndex, appendBytes(presence, presenceSize));
         }
-        int lengthSize = feature.list() ? valueCount * Integer.BYTES : 0;
+        int lengthSize = feature.isVariableLength() ? valueCount * Integer.BYTES : 0;
         int offset = columns.allocateBytes((long) lengthSize + elementByteCount);
         columns.setValues(featureIndex, offset, lengthSize + elementByteCount);
         if (vectorTransposer == null) {
-            System.arraycopy(listLengths, 0, columns.getBytes(), offset, lengthSize);
+            System.arraycopy(lengths, 0, columns.getBytes(), offset, lengthSize);
             System.arraycopy(elements, 0, columns.getBytes(), offset + lengthSize, elementByteCount);
         } else {
             transposeVectors(vectorTransposer, offset);
@@ -73,7 +74,7 @@ final class VariableColumn implements SectionColumns {
 
     @Override
     public long getRetainedSize() {
-        return (long) listLengths.length + elements.length;
+        return (long) lengths.length + elements.length;
     }
 
     private void transposeVectors(MatrixTransposer matrix, int targetOffset) {
@@ -94,8 +95,8 @@ final class VariableColumn implements SectionColumns {
     private int loadValue(byte[] bytes, int offset) {
         int start = offset;
         int end = offset + layout.getVariableSize(featureIndex, bytes, offset);
-        if (feature.list()) {
-            Bytes.setInt(listLengths, valueCount * Integer.BYTES, Bytes.getInt(bytes, offset));
+        if (feature.isVariableLength()) {
+            Bytes.setInt(lengths, valueCount * Integer.BYTES, Bytes.getInt(bytes, offset));
             start += Integer.BYTES;
         }
         if (end - start > elements.length - elementByteCount) {

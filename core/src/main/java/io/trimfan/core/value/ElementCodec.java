@@ -32,6 +32,7 @@ public final class ElementCodec {
             case INT64 -> value;
             case FLOAT32 -> Float.floatToRawIntBits((float) value);
             case FLOAT16, FLOAT64 -> encodeDouble(feature, (double) value);
+            case STRING -> throw createRangeError(feature, value);
         };
     }
 
@@ -59,6 +60,7 @@ public final class ElementCodec {
                     return Double.doubleToRawLongBits(value);
                 }
             }
+            case STRING -> {}
         }
         throw createRangeError(feature, value);
     }
@@ -97,17 +99,19 @@ public final class ElementCodec {
 
     /** Checks that a value of {@code feature} may have {@code length} elements. */
     public static void checkLength(Feature feature, int length) {
-        if (feature.list() && length > Feature.MAX_LIST_LENGTH) {
+        if (feature.isVariableLength() && length > feature.getMaxLength()) {
             throw new TrimfanException(
                     Code.TOO_LARGE,
-                    "feature '%s' has a list of more than %d IDs",
+                    "feature '%s' has a %s of more than %d %s",
                     feature.name(),
-                    Feature.MAX_LIST_LENGTH);
+                    feature.list() ? "list" : "string",
+                    feature.getMaxLength(),
+                    feature.list() ? "IDs" : "UTF-8 bytes");
         }
-        if (length < 0 || (!feature.list() && length != feature.getElementCount())) {
+        if (length < 0 || (!feature.isVariableLength() && length != feature.getElementCount())) {
             throw invalidArgument(
                     "feature '%s' has %d elements, expected %s",
-                    feature.name(), length, feature.list() ? "0 or more" : feature.getElementCount());
+                    feature.name(), length, feature.isVariableLength() ? "0 or more" : feature.getElementCount());
         }
     }
 
@@ -123,6 +127,7 @@ public final class ElementCodec {
             case FLOAT16 -> Float.float16ToFloat((short) element);
             case FLOAT32 -> Float.intBitsToFloat((int) element);
             case FLOAT64 -> Double.longBitsToDouble(element);
+            case STRING -> throw new IllegalArgumentException("type=string has no numeric value");
         };
     }
 
@@ -151,6 +156,7 @@ public final class ElementCodec {
             case FLOAT16 -> "a finite number from -65504 to 65504";
             case FLOAT32 -> "a finite number from -3.4e38 to 3.4e38";
             case FLOAT64 -> "a finite number";
+            case STRING -> "a string";
         };
         return invalidArgument(
                 "value %.100s does not fit feature '%s' of type %s, expected %s",

@@ -2,8 +2,11 @@ package io.trimfan.core.value;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Utf8;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.ValueType;
@@ -41,8 +44,25 @@ public final class FeatureValue {
         return ofEncoded(feature, values.length, index -> ElementCodec.encodeDouble(feature, values[index]));
     }
 
-    /** Parses one decimal text per element. {@code NaN} for a nullable scalar gives {@link #NULL}. */
+    /** Keeps {@code text} exactly: no trimming, case folding or Unicode normalization, and no text means null. */
+    public static FeatureValue ofString(Feature feature, String text) {
+        if (!feature.isString()) {
+            throw invalidArgument(
+                    "feature '%s' has the string '%.100s', expected type %s", feature.name(), text, feature.type());
+        }
+        try {
+            ElementCodec.checkLength(feature, Utf8.encodedLength(text));
+        } catch (IllegalArgumentException e) {
+            throw invalidArgument("feature '%s' has a string that is not Unicode: %s", feature.name(), e.getMessage());
+        }
+        return new FeatureValue(ValueType.STRING, text.getBytes(UTF_8));
+    }
+
+    /** Parses a string, or one decimal text per element. {@code NaN} for a nullable scalar gives {@link #NULL}. */
     public static FeatureValue parse(Feature feature, String... texts) {
+        if (texts.length == 1 && feature.isString()) {
+            return ofString(feature, texts[0]);
+        }
         if (texts.length == 1 && ElementCodec.isNull(feature, texts[0])) {
             return NULL;
         }
@@ -69,7 +89,7 @@ public final class FeatureValue {
         return type;
     }
 
-    /** Returns the number of elements: 0 for null or an empty list. */
+    /** Returns the number of elements: 0 for null, an empty list or an empty string. */
     public int getLength() {
         return type == null ? 0 : bytes.length / type.getByteWidth();
     }
@@ -93,6 +113,18 @@ public final class FeatureValue {
     /** Returns an element rounded once to the nearest float. */
     public float getFloat(int index) {
         return getType().isFloatingPoint() ? (float) getDouble(index) : (float) getEncoded(index);
+    }
+
+    public String getString() {
+        checkState(type == ValueType.STRING, "type=%s is not string", type);
+        return new String(bytes, UTF_8);
+    }
+
+    /** Copies the stored bytes of all elements to {@code target} at {@code offset}, and returns their size. */
+    @CanIgnoreReturnValue
+    public int copyElements(byte[] target, int offset) {
+        System.arraycopy(bytes, 0, target, offset, bytes.length);
+        return bytes.length;
     }
 
     /** Checks that this is a valid value of {@code feature}. */
@@ -121,6 +153,9 @@ public final class FeatureValue {
     public String toString() {
         if (type == null) {
             return "null";
+        }
+        if (type == ValueType.STRING) {
+            return "string[" + getString() + "]";
         }
         return IntStream.range(0, getLength())
                 .mapToObj(index ->

@@ -17,7 +17,7 @@ import java.util.Map;
 public final class ValueJson {
     private ValueJson() {}
 
-    /** Reads null, a scalar, or the array of a vector or list. */
+    /** Reads null, a scalar, a string, or the array of a vector or list. */
     public static FeatureValue readValue(JsonParser parser, Feature feature) throws IOException {
         if (parser.hasToken(JsonToken.VALUE_NULL)) {
             ElementCodec.checkNullable(feature);
@@ -25,6 +25,14 @@ public final class ValueJson {
         }
         if (feature.isScalar()) {
             return FeatureValue.parse(feature, getText(parser));
+        }
+        if (feature.isString()) {
+            // A number has several spellings, of which at most one is the model's category.
+            if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+                throw invalidArgument(
+                        "feature '%s' has value %.100s, expected a string in quotes", feature.name(), getText(parser));
+            }
+            return FeatureValue.ofString(feature, parser.getText());
         }
         if (!parser.hasToken(JsonToken.START_ARRAY)) {
             throw invalidArgument(
@@ -44,7 +52,7 @@ public final class ValueJson {
     public static void writeValue(JsonGenerator generator, Feature feature, FeatureValue value) throws IOException {
         if (value.isNull()) {
             generator.writeNull();
-        } else if (feature.isScalar()) {
+        } else if (feature.isScalar() || feature.isString()) {
             writeElement(generator, value, 0);
         } else {
             generator.writeStartArray();
@@ -95,6 +103,7 @@ public final class ValueJson {
             case INT64 -> generator.writeString(Long.toString(value.getLong(index)));
             case FLOAT16, FLOAT32 -> generator.writeNumber(formatFloat(value.getFloat(index)));
             case FLOAT64 -> generator.writeNumber(value.getDouble(index));
+            case STRING -> generator.writeString(value.getString());
         }
     }
 

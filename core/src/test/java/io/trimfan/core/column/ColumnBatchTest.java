@@ -59,7 +59,7 @@ class ColumnBatchTest implements FeatureProviders {
             for (int row = 0; row < rowCount && (row == 0 || feature.scope().isPerCandidate()); row++) {
                 FeatureValue value = rows.get(row).get(feature.name());
                 bitCount += 8L * value.getLength() * feature.type().getByteWidth();
-                bitCount += (feature.nullable() ? 1 : 0) + (feature.list() && !value.isNull() ? 32 : 0);
+                bitCount += (feature.nullable() ? 1 : 0) + (feature.isVariableLength() && !value.isNull() ? 32 : 0);
             }
         }
         ColumnBatch batch = PayloadBuilder.buildBatch(catalog.getUnionSignature(), rows);

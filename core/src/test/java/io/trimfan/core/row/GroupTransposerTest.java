@@ -35,7 +35,13 @@ class GroupTransposerTest {
         List<Feature> features = new ArrayList<>();
         for (boolean nullable : List.of(false, true)) {
             features.add(new Feature(
-                    "vector_" + nullable, Scope.CANDIDATE, type, dimension, false, nullable, Feature.DEFAULT_GROUP));
+                    "vector_" + nullable,
+                    Scope.CANDIDATE,
+                    type,
+                    type == ValueType.STRING ? 0 : dimension,
+                    false,
+                    nullable,
+                    Feature.DEFAULT_GROUP));
         }
         for (int index = 0; index < nullableCount; index++) {
             features.add(Feature.of("scalar_" + index, Scope.CANDIDATE, type).asNullable());

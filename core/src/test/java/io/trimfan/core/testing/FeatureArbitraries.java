@@ -21,17 +21,21 @@ public final class FeatureArbitraries {
         Feature createFeature(String name) {
             return dimension == LIST
                     ? new Feature(name, scope, ValueType.INT64, 0, true, nullable, group)
-                    : new Feature(name, scope, type, dimension, false, nullable, group);
+                    : new Feature(name, scope, type, type == ValueType.STRING ? 0 : dimension, false, nullable, group);
         }
     }
 
     private FeatureArbitraries() {}
 
-    /** Non-empty catalogs over every scope, type and shape, with up to three groups per scope. */
+    /** Non-empty catalogs over every scope, numeric type and shape, with up to three groups per scope. */
     public static Arbitrary<Catalog> generateCatalogs() {
+        return generateCatalogs(ValueType.NUMERIC_TYPES);
+    }
+
+    public static Arbitrary<Catalog> generateCatalogs(List<ValueType> types) {
         return Combinators.combine(
                         Arbitraries.oneOf(Arbitraries.of(Scope.class), Arbitraries.just(Scope.CANDIDATE)),
-                        Arbitraries.of(ValueType.class),
+                        Arbitraries.of(types),
                         Arbitraries.frequency(
                                 Tuple.of(8, 0), Tuple.of(1, 1), Tuple.of(2, 3), Tuple.of(1, 17), Tuple.of(2, LIST)),
                         Arbitraries.of(false, true),

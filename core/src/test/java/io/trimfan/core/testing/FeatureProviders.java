@@ -1,6 +1,8 @@
 package io.trimfan.core.testing;
 
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.ValueType;
+import java.util.List;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Provide;
 
@@ -8,6 +10,11 @@ import net.jqwik.api.Provide;
 public interface FeatureProviders {
     @Provide("catalogs")
     default Arbitrary<Catalog> provideCatalogs() {
+        return FeatureArbitraries.generateCatalogs(List.of(ValueType.values()));
+    }
+
+    @Provide("numericCatalogs")
+    default Arbitrary<Catalog> generateNumericCatalogs() {
         return FeatureArbitraries.generateCatalogs();
     }
 

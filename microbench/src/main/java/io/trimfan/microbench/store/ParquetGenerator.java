@@ -39,9 +39,12 @@ public final class ParquetGenerator {
             case INT64 -> "(random() * 1e18)::BIGINT";
             case FLOAT16, FLOAT32 -> "random()::FLOAT";
             case FLOAT64 -> "random()";
+            case STRING -> "'category_' || (random() * 100)::INTEGER";
         };
         String length = feature.list() ? "id % 9" : Integer.toString(feature.dimension());
-        String value = feature.isScalar() ? element : "[%s FOR x IN range(%s)]".formatted(element, length);
+        String value = feature.isScalar() || feature.isString()
+                ? element
+                : "[%s FOR x IN range(%s)]".formatted(element, length);
         return feature.nullable() ? "if(random() < 0.05, %s, NULL)".formatted(value) : value;
     }
 }

@@ -54,6 +54,7 @@ record BitsComparison(long bound, boolean flipsSign, boolean matchGoesLeft) {
             case FLOAT16 -> Float.floatToFloat16(Float.POSITIVE_INFINITY) - 1;
             case FLOAT32 -> Float.floatToRawIntBits(Float.MAX_VALUE);
             case FLOAT64 -> Double.doubleToRawLongBits(Double.MAX_VALUE);
+            case STRING -> throw new IllegalArgumentException("type=string has no numeric order");
         };
     }
 }

@@ -34,6 +34,7 @@ final class Elements {
             case FLOAT16 -> Float.float16ToFloat((short) bits);
             case FLOAT32 -> Float.intBitsToFloat((int) bits);
             case FLOAT64 -> (float) Double.longBitsToDouble(bits);
+            case STRING -> throw new IllegalArgumentException("type=string has no numeric value");
         };
     }
 }

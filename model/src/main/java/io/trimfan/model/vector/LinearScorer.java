@@ -54,7 +54,7 @@ final class LinearScorer implements BatchScorer {
             }
             int length = batch.getSegment().get(Elements.INT, offset);
             return term.bucketWeights.addList(
-                    batch.getSegment(), batch.getListIdOffset(term.featureIndex), length, initialSum);
+                    batch.getSegment(), batch.getFirstElementOffset(term.featureIndex), length, initialSum);
         }
         float sum = initialSum;
         for (float weight : term.weights) {
@@ -92,6 +92,7 @@ final class LinearScorer implements BatchScorer {
             case INT32 -> ScalarKernels.addInt32(column, offset, weight, target, count);
             case INT64 -> ScalarKernels.addInt64(column, offset, weight, target, count);
             case FLOAT64 -> ScalarKernels.addFloat64(column, offset, weight, target, count);
+            case STRING -> throw new IllegalArgumentException("type=string has no numeric value");
         }
     }
 

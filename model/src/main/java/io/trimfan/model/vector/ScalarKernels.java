@@ -39,7 +39,7 @@ final class ScalarKernels {
     static void addLists(ColumnBatch batch, LinearTerm term, BucketWeights weights, MemorySegment sums) {
         MemorySegment payload = batch.getSegment();
         long lengthOffset = batch.getValueOffset(term.featureIndex);
-        long idOffset = batch.getListIdOffset(term.featureIndex);
+        long idOffset = batch.getFirstElementOffset(term.featureIndex);
         long presence = 0;
         for (int row = 0; row < batch.getRowCount(); row++) {
             if (row % Long.SIZE == 0) {

@@ -95,7 +95,7 @@ final class WarmUpData {
         List<Feature> features = new ArrayList<>();
         for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
             for (boolean nullable : List.of(false, true)) {
-                for (ValueType type : ValueType.values()) {
+                for (ValueType type : ValueType.NUMERIC_TYPES) {
                     features.add(
                             new Feature("f" + features.size(), scope, type, 0, false, nullable, Feature.DEFAULT_GROUP));
                 }

@@ -56,6 +56,7 @@ final class BoundaryValues {
                 selectNeighbor(
                         floats.mapToLong(Double::doubleToLongBits).toArray(),
                         Double.doubleToLongBits(Double.MAX_VALUE));
+            case STRING -> throw new IllegalArgumentException("type=string has no independent elements");
         };
         if (type == ValueType.BOOL || random.nextBoolean()) {
             return magnitude;

@@ -71,7 +71,7 @@ class CompiledModelTest implements FeatureProviders {
 
     @Property(tries = 100, seed = "5")
     void kernelsStayCompiledForOtherModelsAndBatches(
-            @ForAll("catalogs") Catalog catalog,
+            @ForAll("numericCatalogs") Catalog catalog,
             @ForAll("rowCounts") int rowCount,
             @ForAll("mixes") RandomRequest.Mix mix,
             @ForAll long seed) {
@@ -96,7 +96,7 @@ class CompiledModelTest implements FeatureProviders {
 
     @Property(tries = 150, seed = "1")
     void trimmedAndUntrimmedScoresEqualReference(
-            @ForAll("catalogs") Catalog catalog,
+            @ForAll("numericCatalogs") Catalog catalog,
             @ForAll("rowCounts") int rowCount,
             @ForAll("mixes") RandomRequest.Mix mix,
             @ForAll long seed) {
@@ -120,7 +120,7 @@ class CompiledModelTest implements FeatureProviders {
 
     @Property(tries = 25, seed = "2")
     void scoresOfSeveralTilesEqualReference(
-            @ForAll("catalogs") Catalog catalog,
+            @ForAll("numericCatalogs") Catalog catalog,
             @ForAll("rowCounts") int extraRowCount,
             @ForAll("mixes") RandomRequest.Mix mix,
             @ForAll long seed) {
@@ -136,7 +136,7 @@ class CompiledModelTest implements FeatureProviders {
     }
 
     @Property(tries = 500, seed = "3")
-    void scoresOfBoundaryValuesEqualReference(@ForAll("catalogs") Catalog catalog, @ForAll long seed) {
+    void scoresOfBoundaryValuesEqualReference(@ForAll("numericCatalogs") Catalog catalog, @ForAll long seed) {
         Feature feature = catalog.getFeatures()
                 .get(Math.floorMod(seed, catalog.getFeatures().size()));
         Signature signature = Signature.of(List.of(feature));

@@ -16,6 +16,16 @@ final class ColumnDecoder {
         int elementCount =
                 message.getFloatsCount() + message.getDoublesCount() + message.getIntsCount() + message.getBoolsCount();
         BitSet nullRows = decodeNullRows(feature, message, rowCount);
+        if (feature.isString() || message.getStringsCount() > 0) {
+            if (!feature.isString() || elementCount > 0 || message.getListLengthsCount() > 0) {
+                throw invalidArgument(
+                        "feature '%s' has type %s, so its column %s",
+                        feature.name(),
+                        feature.type(),
+                        feature.isString() ? "takes only strings and null_indexes" : "cannot have strings");
+            }
+            return Column.ofStrings(feature, rowCount, nullRows, message.getStringsList());
+        }
         int[] listLengths = Ints.toArray(message.getListLengthsList());
         if (feature.list() && listLengths.length == 0 && rowCount - nullRows.cardinality() == 1) {
             listLengths = new int[] {elementCount};

@@ -14,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Encodes a query as a client would. It is the inverse of the decoders, for warm-up, tests and benchmarks. */
 public final class ScoreRequests {
@@ -38,16 +39,18 @@ public final class ScoreRequests {
             FeatureValue value = column.getValue(row);
             if (value.isNull()) {
                 message.addNullIndexes(row);
-            } else if (column.getFeature().list()) {
+                continue;
+            }
+            if (column.getFeature().list()) {
                 message.addListLengths(value.getLength());
             }
-            for (int index = 0; index < value.getLength(); index++) {
-                switch (value.getType()) {
-                    case BOOL -> message.addBools(value.getLong(index) != 0);
-                    case INT8, INT32, INT64 -> message.addInts(value.getLong(index));
-                    case FLOAT16, FLOAT32 -> message.addFloats(value.getFloat(index));
-                    case FLOAT64 -> message.addDoubles(value.getDouble(index));
-                }
+            IntStream indexes = IntStream.range(0, value.getLength());
+            switch (value.getType()) {
+                case BOOL -> indexes.forEach(index -> message.addBools(value.getLong(index) != 0));
+                case INT8, INT32, INT64 -> indexes.forEach(index -> message.addInts(value.getLong(index)));
+                case FLOAT16, FLOAT32 -> indexes.forEach(index -> message.addFloats(value.getFloat(index)));
+                case FLOAT64 -> indexes.forEach(index -> message.addDoubles(value.getDouble(index)));
+                case STRING -> message.addStrings(value.getString());
             }
         }
         return message.build();

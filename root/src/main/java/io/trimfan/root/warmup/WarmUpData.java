@@ -89,7 +89,7 @@ final class WarmUpData {
             for (ValueType type : ValueType.values()) {
                 for (int index = 0; index < (scope.isStored() ? 36 : 1); index++) {
                     Feature feature = Feature.of("f" + features.size(), scope, type);
-                    if (index == 2 || index == 3) {
+                    if ((index == 2 || index == 3) && !feature.isString()) {
                         feature = type == ValueType.INT64 ? feature.asList() : feature.withDimension(40);
                     }
                     features.add(index % 2 == 0 ? feature : feature.asNullable());

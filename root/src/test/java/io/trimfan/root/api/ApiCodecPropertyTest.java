@@ -125,7 +125,9 @@ class ApiCodecPropertyTest {
         for (Scope scope : Scope.values()) {
             for (boolean nullable : List.of(false, true)) {
                 features.add(new Feature("f" + features.size(), scope, ValueType.INT64, 0, true, nullable, "default"));
-                for (ValueType type : ValueType.values()) {
+                features.add(
+                        new Feature("f" + features.size(), scope, ValueType.STRING, 0, false, nullable, "default"));
+                for (ValueType type : ValueType.NUMERIC_TYPES) {
                     features.add(new Feature("f" + features.size(), scope, type, 0, false, nullable, "default"));
                     features.add(new Feature("f" + features.size(), scope, type, 3, false, nullable, "default"));
                 }
