@@ -1,171 +1,22 @@
 package io.trimfan.systemtest.promises;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.trimfan.systemtest.promises.History.Call;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
+import io.trimfan.systemtest.blackbox.BlackBoxCluster;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/** A local cluster, reached only through the command line, HTTP and signals. */
-final class Cluster {
+/** A cluster with two roots, one of which has row reuse on once it has been restarted. */
+final class Cluster extends BlackBoxCluster {
     static final String REUSE_ROOT = "r0";
     static final String PLAIN_ROOT = "r1";
     static final List<String> ROOTS = List.of(REUSE_ROOT, PLAIN_ROOT);
 
-    /** Longer than any pause, so a call that times out would never have been answered. */
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
-
-    record CommandResult(int exitCode, String output, String error) {}
-
-    private final Path directory;
-    private final HttpClient httpClient =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private final Map<String, JsonNode> nodes = new ConcurrentHashMap<>();
-
     Cluster(Path directory) {
-        this.directory = directory;
+        super(Path.of("bin/trimfan"), directory);
     }
 
-    /** Starts every node that is not running. */
-    void startNodes(List<String> options) {
-        runClusterCommand("start", options, "off");
-        readNodes();
-    }
-
-    /** Stops the node with SIGTERM if it is running, and starts it. This turns row reuse on for its root. */
-    void restartNode(String id) {
-        runClusterCommand("restart", List.of("--node", id), id.equals(REUSE_ROOT) ? "on" : "off");
-        readNodes();
-    }
-
-    void stopNodes() {
-        runClusterCommand("stop", List.of(), "off");
-    }
-
-    void sendSignal(String signal, List<String> ids) {
-        String pids =
-                ids.stream().map(id -> nodes.get(id).required("pid").asText()).collect(Collectors.joining(" "));
-        checkSuccess(runProcess(new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + pids)));
-    }
-
-    /** Runs {@code command}, whose words are separated by spaces, on {@code files}, and returns its JSON output. */
-    JsonNode runCommand(String command, Path... files) {
-        CommandResult result = tryCommand(command, files);
-        checkSuccess(result);
-        return JsonText.parse(result.output);
-    }
-
-    CommandResult tryCommand(String command, Path... files) {
-        ProcessBuilder builder = createCommand(command);
-        Stream.of(files).map(Path::toString).forEach(builder.command()::add);
-        builder.command().add("--json");
-        return runProcess(builder);
-    }
-
-    Path writeJsonFile(String name, Object content) {
-        try {
-            return Files.writeString(directory.resolve(name), JsonText.toText(content));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    Call sendPost(String root, String path, String body) {
-        HttpRequest request = createRequest(getAddress(root), path)
-                .header("Content-Type", "application/json")
-                .POST(BodyPublishers.ofString(body))
-                .build();
-        long startNanos = System.nanoTime();
-        try {
-            HttpResponse<String> response = httpClient.send(request, BodyHandlers.ofString());
-            return new Call(root, startNanos, System.nanoTime(), response.statusCode(), response.body());
-        } catch (IOException | InterruptedException e) {
-            return new Call(root, startNanos, System.nanoTime(), 0, e.toString());
-        }
-    }
-
-    String getAddress(String id) {
-        return nodes.get(id).required("address").asText();
-    }
-
-    /** Returns the value of {@code series}, which is a metric's name and labels. */
-    double readMetric(String address, String series) {
-        return httpClient
-                .sendAsync(createRequest(address, "/metrics").build(), BodyHandlers.ofString())
-                .join()
-                .body()
-                .lines()
-                .filter(line -> line.startsWith(series + " "))
-                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
-                .findFirst()
-                .orElseThrow(() -> new IllegalStateException("%s has no metric %s".formatted(address, series)));
-    }
-
-    private static HttpRequest.Builder createRequest(String address, String path) {
-        return HttpRequest.newBuilder(URI.create("http://" + address + path)).timeout(CALL_TIMEOUT);
-    }
-
-    private void readNodes() {
-        runCommand("cluster status --directory", directory.resolve("cluster"))
-                .required("nodes")
-                .forEach(node -> nodes.put(node.required("id").asText(), node));
-    }
-
-    private void runClusterCommand(String action, List<String> options, String rowReuse) {
-        ProcessBuilder builder = createCommand("cluster " + action + " --directory");
-        builder.command().add(directory.resolve("cluster").toString());
-        builder.command().addAll(options);
-        builder.environment().put("TRIMFAN_ROW_REUSE", rowReuse);
-        checkSuccess(runProcess(builder));
-    }
-
-    private ProcessBuilder createCommand(String command) {
-        ProcessBuilder builder = new ProcessBuilder(("bin/trimfan " + command).split(" "));
-        builder.environment()
-                .put(
-                        "TRIMFAN_CLUSTER",
-                        directory.resolve("cluster/cluster.yaml").toString());
-        // A command's optimizing compiler would only take CPU time from the nodes.
-        builder.environment().put("TRIMFAN_CLI_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
-        return builder;
-    }
-
-    private CommandResult runProcess(ProcessBuilder builder) {
-        try {
-            Path output = Files.createTempFile(directory, "command", ".out");
-            Path error = Files.createTempFile(directory, "command", ".err");
-            int exitCode = builder.redirectOutput(output.toFile())
-                    .redirectError(error.toFile())
-                    .start()
-                    .onExit()
-                    .join()
-                    .exitValue();
-            CommandResult result = new CommandResult(exitCode, Files.readString(output), Files.readString(error));
-            Files.delete(output);
-            Files.delete(error);
-            return result;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static void checkSuccess(CommandResult result) {
-        if (result.exitCode != 0) {
-            throw new IllegalStateException(
-                    "the command exited with code %d: %s".formatted(result.exitCode, result.error));
-        }
+    @Override
+    protected Map<String, String> getEnvironment(String nodeId) {
+        return Map.of("TRIMFAN_ROW_REUSE", REUSE_ROOT.equals(nodeId) ? "on" : "off");
     }
 }

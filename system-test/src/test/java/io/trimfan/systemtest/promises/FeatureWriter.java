@@ -1,7 +1,8 @@
 package io.trimfan.systemtest.promises;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.trimfan.systemtest.promises.History.Call;
+import io.trimfan.systemtest.blackbox.Call;
+import io.trimfan.systemtest.blackbox.JsonText;
 import io.trimfan.systemtest.promises.History.Entity;
 import io.trimfan.systemtest.promises.History.RowChange;
 import java.util.ArrayList;

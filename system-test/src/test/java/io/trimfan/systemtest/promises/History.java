@@ -1,5 +1,6 @@
 package io.trimfan.systemtest.promises;
 
+import io.trimfan.systemtest.blackbox.Call;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +23,6 @@ record History(
 
     /** How long an outage may affect responses after its end. */
     static final Duration RECOVERY_TIME = Duration.ofSeconds(2);
-
-    /** An HTTP call. If no response arrived, {@code status} is 0 and {@code body} describes the error. */
-    record Call(String root, long startNanos, long endNanos, int status, String body) {
-        boolean isSuccessful() {
-            return status == 200;
-        }
-    }
 
     record Exchange(String phase, Request request, Call call) {}
 
@@ -85,7 +79,7 @@ record History(
     boolean overlapsOutage(String target, Call call) {
         return outages.stream()
                 .anyMatch(outage -> outage.target.equals(target)
-                        && call.endNanos >= outage.startNanos
-                        && call.startNanos <= outage.endNanos + RECOVERY_TIME.toNanos());
+                        && call.endNanos() >= outage.startNanos
+                        && call.startNanos() <= outage.endNanos + RECOVERY_TIME.toNanos());
     }
 }

@@ -2,8 +2,8 @@ package io.trimfan.systemtest.promises;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.trimfan.systemtest.blackbox.Call;
 import io.trimfan.systemtest.promises.History.ByteWindow;
-import io.trimfan.systemtest.promises.History.Call;
 import io.trimfan.systemtest.promises.History.Exchange;
 import io.trimfan.systemtest.promises.Promise.Violation;
 import io.trimfan.systemtest.promises.ResponseCheck.Verdict;

@@ -1,6 +1,7 @@
 package io.trimfan.systemtest.promises;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.trimfan.systemtest.blackbox.BlackBoxCluster.CommandResult;
 import io.trimfan.systemtest.promises.History.Rollout;
 import io.trimfan.systemtest.promises.History.Version;
 import java.util.List;
@@ -45,7 +46,7 @@ record Operator(Cluster cluster, History history, long seed) {
     /** Rolls back while {@code leaf} is paused. The command must name that leaf, and say that the change is saved. */
     void rollBackWithoutLeaf(String model, String leaf) {
         long startNanos = System.nanoTime();
-        Cluster.CommandResult result = cluster.tryCommand("rollout rollback --timeout 1s " + model);
+        CommandResult result = cluster.tryCommand("rollout rollback --timeout 1s " + model);
         if (result.exitCode() == 0
                 || !result.error().contains("saved")
                 || !result.error().contains(leaf)) {

@@ -1,5 +1,6 @@
 package io.trimfan.systemtest.promises;
 
+import io.trimfan.systemtest.blackbox.JsonText;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,8 @@ package io.trimfan.systemtest.promises;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.trimfan.systemtest.promises.History.Call;
+import io.trimfan.systemtest.blackbox.Call;
+import io.trimfan.systemtest.blackbox.JsonText;
 import io.trimfan.systemtest.promises.History.Entity;
 import io.trimfan.systemtest.promises.History.Exchange;
 import io.trimfan.systemtest.promises.History.Rollout;

@@ -2,7 +2,7 @@ package io.trimfan.systemtest.promises;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.trimfan.systemtest.promises.History.Call;
+import io.trimfan.systemtest.blackbox.Call;
 import io.trimfan.systemtest.promises.History.Entity;
 import io.trimfan.systemtest.promises.History.RowChange;
 import java.util.List;

@@ -1,6 +1,9 @@
 package io.trimfan.systemtest.promises;
 
+import static io.trimfan.systemtest.blackbox.Threads.sleepFor;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.trimfan.systemtest.blackbox.BlackBoxCluster.CommandResult;
 import io.trimfan.systemtest.promises.History.ByteWindow;
 import io.trimfan.systemtest.promises.History.Outage;
 import io.trimfan.systemtest.promises.Promise.Violation;
@@ -139,7 +142,7 @@ final class Scenario {
                 SHORT_PAUSE,
                 () -> operator.startCanary("click", "c2", 75));
         killNodes(REGISTRY_MEMBERS, () -> {
-            Cluster.CommandResult result = cluster.tryCommand("rollout promote click --reason=0");
+            CommandResult result = cluster.tryCommand("rollout promote click --reason=0");
             if (result.exitCode() == 0 || !result.error().contains("registry")) {
                 violations.add(new Violation(Promise.DURABLE_REGISTRY, "a change without a registry gave " + result));
             }
@@ -229,13 +232,5 @@ final class Scenario {
 
     private static void runConcurrently(Runnable... actions) {
         Stream.of(actions).parallel().forEach(Runnable::run);
-    }
-
-    private static void sleepFor(Duration duration) {
-        try {
-            Thread.sleep(duration);
-        } catch (InterruptedException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }
