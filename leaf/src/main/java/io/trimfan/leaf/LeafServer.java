@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.node.AdminServer;
@@ -39,6 +40,7 @@ public final class LeafServer implements AutoCloseable {
     private final LeafMetrics metrics = new LeafMetrics(meterRegistry);
     private final ExecutorService loaderThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("model-loader").daemon().factory());
+    private final LeafMemory memory;
     private final RowAssembler rows;
     private final AdminServer adminServer;
     private final EventLoops eventLoops;
@@ -53,7 +55,9 @@ public final class LeafServer implements AutoCloseable {
     public LeafServer(LeafOptions options) {
         this.options = options;
         node = options.node();
-        rows = new RowAssembler((long) options.rowCacheMegabytes() << 20, meterRegistry);
+        long rowCacheBytes = (long) options.rowCacheMegabytes() << 20;
+        memory = new LeafMemory(rowCacheBytes, node.threadCount());
+        rows = new RowAssembler(rowCacheBytes, meterRegistry);
         adminServer =
                 AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
         eventLoops = new EventLoops("scorer", node.threadCount());
@@ -115,8 +119,10 @@ public final class LeafServer implements AutoCloseable {
     private CompletableFuture<LoadedModel> loadModel(ModelVersion name) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    LoadedModel model =
-                            LoadedModel.importArtifact(registry.fetchArtifact(name.model(), name.version()));
+                    memory.checkAllocation(registry.estimateFetchBytes(name.model(), name.version()));
+                    ModelArtifact artifact = registry.fetchArtifact(name.model(), name.version());
+                    memory.checkImport(artifact);
+                    LoadedModel model = LoadedModel.importArtifact(artifact);
                     SignatureCodec.encodeSignature(model.getSignature());
                     if (node.warmUp()) {
                         warmUpModel(model);

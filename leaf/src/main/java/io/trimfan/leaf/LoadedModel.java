@@ -56,6 +56,10 @@ public final class LoadedModel {
         return compiledModel.warmUp();
     }
 
+    BatchScorer createScorer() {
+        return compiledModel.createScorer();
+    }
+
     /** Validates and scores a payload laid out by {@code payloadSignature}, which must contain the model's. */
     float[] scorePayload(Signature payloadSignature, MemorySegment payload, int rowCount) {
         ThreadScorer threadScorer = scorers.computeIfAbsent(Thread.currentThread(), _ -> new ThreadScorer());
@@ -67,7 +71,7 @@ public final class LoadedModel {
     }
 
     private final class ThreadScorer {
-        private final BatchScorer scorer = compiledModel.createScorer();
+        private final BatchScorer scorer = createScorer();
         private final ColumnBatch trimmedBatch = new ColumnBatch(signature, signature);
         private Signature unionSignature = signature;
         private ColumnBatch unionBatch = trimmedBatch;

@@ -3,9 +3,11 @@ package io.trimfan.leaf;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Topology;
@@ -42,17 +44,21 @@ public final class ModelManager {
     private static final long MAX_RETRY_DELAY_NANOS = SECONDS.toNanos(8);
     private static final Logger logger = LoggerFactory.getLogger(ModelManager.class);
 
+    /** Why a version has not loaded. With {@code outOfMemory}, a retry waits until another version has been released. */
+    private record LoadError(String message, boolean outOfMemory) {}
+
     private final LeafIdentity identity;
     private final Scheduler scheduler;
     private final ModelLoader loader;
     private final Set<Runnable> listeners = new CopyOnWriteArraySet<>();
     private final Map<ModelVersion, LoadedModel> loadedModels = new LinkedHashMap<>();
     private final Set<ModelVersion> pendingLoads = new HashSet<>();
-    private final Map<ModelVersion, String> loadErrors = new LinkedHashMap<>();
+    private final Map<ModelVersion, LoadError> loadErrors = new LinkedHashMap<>();
     private final Deque<LoadedModel> drainingModels = new ArrayDeque<>();
     private final RegistryRecords records = new RegistryRecords();
     private @Nullable LoadedModel activeModel;
     private long epoch;
+    private long releaseCount;
     private boolean withdrawn;
     private volatile ServingState state =
             new ServingState(new DesiredState(Topology.EMPTY, null), null, List.of(), List.of(), null);
@@ -109,7 +115,9 @@ public final class ModelManager {
                 activeModel,
                 List.copyOf(drainingModels),
                 loadedModels.keySet().stream().map(ModelVersion::version).toList(),
-                loadErrors.isEmpty() ? null : String.join("; ", loadErrors.values()));
+                loadErrors.isEmpty()
+                        ? null
+                        : loadErrors.values().stream().map(LoadError::message).collect(joining("; ")));
         listeners.forEach(Runnable::run);
     }
 
@@ -118,12 +126,15 @@ public final class ModelManager {
             // A registry that lost changes may have given a version's name to another artifact.
             epoch = deployment.revision().epoch();
             loadedModels.clear();
+            releaseCount++;
         }
         ModelVersion selected = new ModelVersion(deployment.model(), deployment.selectVersion(identity.leafId()));
         String rollbackVersion = deployment.selectRollbackVersion(identity.leafId());
         ModelVersion rollback =
                 rollbackVersion == null ? selected : new ModelVersion(deployment.model(), rollbackVersion);
-        retainVersions(List.of(rollback, selected));
+        // The stable version loads first, in case the memory does not hold both.
+        ModelVersion stable = new ModelVersion(deployment.model(), deployment.stableVersion());
+        retainVersions(List.of(stable, selected, rollback));
 
         // A leaf that has just started waits for its rollback version too, since it may lose the registry at any time.
         if (activeModel == null && !loadedModels.containsKey(rollback) && !loadErrors.containsKey(rollback)) {
@@ -131,7 +142,12 @@ public final class ModelManager {
         }
         LoadedModel model = loadedModels.get(selected);
         if (model == null && loadErrors.containsKey(selected)) {
-            model = loadedModels.get(new ModelVersion(deployment.model(), deployment.stableVersion()));
+            model = loadedModels.get(stable);
+        }
+        LoadError stableError = loadErrors.get(stable);
+        if (model == null && activeModel == null && stableError != null && stableError.outOfMemory()) {
+            // Before its restart, the leaf refused the stable version too, and kept serving the previous one.
+            model = loadedModels.get(rollback);
         }
         if (model != null) {
             activateModel(model);
@@ -140,7 +156,11 @@ public final class ModelManager {
 
     /** Loads the versions in {@code required}, and forgets all others but the active one. */
     private void retainVersions(List<ModelVersion> required) {
-        loadedModels.values().removeIf(model -> !required.contains(model.getName()) && !model.equals(activeModel));
+        if (loadedModels
+                .values()
+                .removeIf(model -> !required.contains(model.getName()) && !model.equals(activeModel))) {
+            releaseCount++;
+        }
         loadErrors.keySet().retainAll(required);
         for (ModelVersion name : required) {
             if (!loadedModels.containsKey(name) && pendingLoads.add(name)) {
@@ -151,6 +171,7 @@ public final class ModelManager {
 
     private void startLoad(ModelVersion name, long retryDelayNanos) {
         long loadEpoch = epoch;
+        long loadReleaseCount = releaseCount;
         var _ = loader.loadModel(name)
                 .whenComplete((model, failure) -> scheduler.execute(() -> {
                     if (failure == null) {
@@ -163,27 +184,33 @@ public final class ModelManager {
                         recordFailure(
                                 name,
                                 failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure);
-                        scheduler.schedule(retryDelayNanos, () -> retryLoad(name, retryDelayNanos));
+                        scheduleRetry(name, retryDelayNanos, loadReleaseCount);
                     }
                     reconcileModels();
                 }));
     }
 
     private void recordFailure(ModelVersion name, Throwable cause) {
-        String error =
-                "cannot load %s: %s".formatted(name, cause instanceof TrimfanException ? cause.getMessage() : cause);
+        LoadError error = new LoadError(
+                "cannot load %s: %s".formatted(name, cause instanceof TrimfanException ? cause.getMessage() : cause),
+                cause instanceof TrimfanException failure && failure.getCode() == Code.RESOURCE_EXHAUSTED);
         if (!error.equals(loadErrors.put(name, error))) {
-            logger.warn("{}", error);
+            logger.warn("{}", error.message());
         }
     }
 
-    private void retryLoad(ModelVersion name, long previousDelayNanos) {
-        if (loadErrors.containsKey(name)) {
-            startLoad(name, Math.min(2 * previousDelayNanos, MAX_RETRY_DELAY_NANOS));
-        } else {
-            pendingLoads.remove(name);
-            reconcileModels();
-        }
+    private void scheduleRetry(ModelVersion name, long delayNanos, long loadReleaseCount) {
+        scheduler.schedule(delayNanos, () -> {
+            LoadError error = loadErrors.get(name);
+            if (error == null) {
+                pendingLoads.remove(name);
+                reconcileModels();
+            } else if (error.outOfMemory() && releaseCount == loadReleaseCount) {
+                scheduleRetry(name, delayNanos, loadReleaseCount);
+            } else {
+                startLoad(name, Math.min(2 * delayNanos, MAX_RETRY_DELAY_NANOS));
+            }
+        });
     }
 
     private void activateModel(@Nullable LoadedModel model) {
@@ -194,6 +221,7 @@ public final class ModelManager {
             drainingModels.addFirst(activeModel);
             scheduler.schedule(DRAIN_PERIOD.toNanos(), () -> {
                 drainingModels.removeLast();
+                releaseCount++;
                 reconcileModels();
             });
         }

@@ -6,6 +6,8 @@ import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.Names;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.node.Credentials;
+import io.trimfan.registry.storage.BlobStore;
+import io.trimfan.registry.storage.ModelManifest;
 import io.trimfan.registry.storage.RecordReader;
 import io.trimfan.registry.storage.RegistryPaths;
 import io.trimfan.registry.storage.RegistrySession;
@@ -57,6 +59,15 @@ public final class RegistryClient implements AutoCloseable {
             znodes.syncWithLeader();
             return new RecordReader(znodes).getArtifact(model, version);
         });
+    }
+
+    /** Returns an upper bound on the heap that {@link #fetchArtifact} needs for its buffers and its result. */
+    public long estimateFetchBytes(String model, String version) {
+        ModelManifest manifest = session.runOperation(znodes -> {
+            znodes.syncWithLeader();
+            return new RecordReader(znodes).getManifest(model, version);
+        });
+        return 3 * BlobStore.getStoredSize(manifest.requireBlobs().content().id()) + 2L * manifest.size();
     }
 
     /** Registers this process as a leaf, or updates its record. Never blocks. */
