@@ -4,6 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeInput;
 import io.trimfan.model.tree.TreeNode;
@@ -67,6 +68,9 @@ public final class ReferenceScorer {
         FeatureValue value = getValue(values, feature);
         if (value.isNull()) {
             return Double.NaN;
+        }
+        if (input.encoding() instanceof InputEncoding.StringCodes codes) {
+            return codes.encodeString(value.getString());
         }
         return feature.type().isFloatingPoint()
                 ? input.encoding().encodeDouble(value.getDouble(input.elementIndex()), ensemble.precision())

@@ -19,7 +19,7 @@ public final class ValueJson {
 
     /** Reads null, a scalar, a string, or the array of a vector or list. */
     public static FeatureValue readValue(JsonParser parser, Feature feature) throws IOException {
-        if (parser.hasToken(JsonToken.VALUE_NULL)) {
+        if (parser.hasToken(JsonToken.VALUE_NULL) || (feature.isString() && isBareNaN(parser))) {
             ElementCodec.checkNullable(feature);
             return FeatureValue.NULL;
         }
@@ -46,6 +46,11 @@ public final class ValueJson {
         }
         long[] allElements = elements;
         return FeatureValue.ofEncoded(feature, length, index -> allElements[index]);
+    }
+
+    /** Whether the token is an unquoted {@code NaN}, which Python writes for a missing value in any pandas column. */
+    public static boolean isBareNaN(JsonParser parser) throws IOException {
+        return parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && parser.getText().equals("NaN");
     }
 
     /** Writes a value that {@link #readValue} reads back exactly. An int64 is a string, which survives any client. */

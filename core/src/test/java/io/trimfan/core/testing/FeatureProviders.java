@@ -14,7 +14,7 @@ public interface FeatureProviders {
     }
 
     @Provide("numericCatalogs")
-    default Arbitrary<Catalog> generateNumericCatalogs() {
+    default Arbitrary<Catalog> provideNumericCatalogs() {
         return FeatureArbitraries.generateCatalogs();
     }
 

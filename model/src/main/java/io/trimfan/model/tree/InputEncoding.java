@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableMap;
 
 /**
  * Converts a non-null feature element to the number that tree nodes read, where NaN means missing. Nearly every input
- * is {@link Numeric#IDENTITY}, which only rounds; a scorer can handle all others through these two methods.
+ * is {@link Numeric#IDENTITY}, which only rounds; a scorer can handle all other numbers through these two methods.
  */
 public sealed interface InputEncoding {
     /** LightGBM treats any value of at most this magnitude as zero. */
@@ -47,6 +47,27 @@ public sealed interface InputEncoding {
         public double encodeLong(long value, Precision precision) {
             Integer code = codeByCategory.get(value);
             return code == null ? Double.NaN : code;
+        }
+    }
+
+    /**
+     * Replaces a string category with the code that it had in this model's training. Any other string is missing, as is
+     * any number. Every input of a string feature has this encoding.
+     */
+    record StringCodes(ImmutableMap<String, Integer> codeByCategory) implements InputEncoding {
+        public double encodeString(String value) {
+            Integer code = codeByCategory.get(value);
+            return code == null ? Double.NaN : code;
+        }
+
+        @Override
+        public double encodeDouble(double value, Precision precision) {
+            return Double.NaN;
+        }
+
+        @Override
+        public double encodeLong(long value, Precision precision) {
+            return Double.NaN;
         }
     }
 }

@@ -21,7 +21,7 @@ final class IndexTreeScorer extends TreeScorer {
     private final int[] setByPosition = new int[MAX_ROW_COUNT];
 
     IndexTreeScorer(TreeEnsemble ensemble, IndexTrees trees) {
-        super(ensemble, MAX_ROW_COUNT);
+        super(ensemble, trees.inputs, MAX_ROW_COUNT);
         programs = trees.programs;
         index = new BitmapIndex(trees);
         int maxSetCount = Arrays.stream(programs)

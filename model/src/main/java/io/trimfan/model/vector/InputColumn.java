@@ -8,8 +8,14 @@ import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeInput;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
-/** A {@link TreeInput} with everything that is needed to decode it from a payload. */
+/**
+ * A {@link TreeInput} with everything that is needed to decode it from a payload.
+ *
+ * @param stringIndex the index among the ensemble's string inputs, or -1 for a numeric input
+ * @param dictionary null for a numeric input
+ */
 record InputColumn(
         int featureIndex,
         int elementIndex,
@@ -17,13 +23,24 @@ record InputColumn(
         boolean perCandidate,
         boolean nullable,
         InputEncoding encoding,
-        Precision precision) {
+        Precision precision,
+        int stringIndex,
+        @Nullable StringDictionary dictionary) {
 
     static InputColumn[] compileInputs(TreeEnsemble ensemble) {
-        return ensemble.inputs().stream().map(input -> of(ensemble, input)).toArray(InputColumn[]::new);
+        InputColumn[] columns = new InputColumn[ensemble.inputs().size()];
+        int stringCount = 0;
+        for (int index = 0; index < columns.length; index++) {
+            TreeInput input = ensemble.inputs().get(index);
+            columns[index] = input.encoding() instanceof InputEncoding.StringCodes codes
+                    ? of(ensemble, input, stringCount++, new StringDictionary(codes))
+                    : of(ensemble, input, -1, null);
+        }
+        return columns;
     }
 
-    private static InputColumn of(TreeEnsemble ensemble, TreeInput input) {
+    private static InputColumn of(
+            TreeEnsemble ensemble, TreeInput input, int stringIndex, @Nullable StringDictionary dictionary) {
         Feature feature = ensemble.getSignature().getFeatures().get(input.featureIndex());
         return new InputColumn(
                 input.featureIndex(),
@@ -32,7 +49,9 @@ record InputColumn(
                 feature.scope().isPerCandidate(),
                 feature.nullable(),
                 input.encoding(),
-                ensemble.precision());
+                ensemble.precision(),
+                stringIndex,
+                dictionary);
     }
 
     /** Whether {@link #decodeBits} preserves the order of elements, and never returns NaN. */
@@ -51,7 +70,7 @@ record InputColumn(
                 : encoding.encodeLong(bits, precision);
     }
 
-    /** Returns the decoded element that is {@code index} elements after {@code offset}. */
+    /** Returns the decoded numeric element that is {@code index} elements after {@code offset}. */
     double readValue(MemorySegment segment, long offset, int index) {
         int byteWidth = type.getByteWidth();
         return decodeBits(Elements.readBits(segment, offset + (long) index * byteWidth, byteWidth));

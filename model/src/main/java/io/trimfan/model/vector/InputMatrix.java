@@ -29,6 +29,10 @@ final class InputMatrix {
             missingRightOffsets = new int[inputs.length];
         }
 
+        InputColumn[] getInputs() {
+            return inputs;
+        }
+
         /** Adds a column unless it exists, and returns its offset. */
         int addColumn(int inputIndex, boolean missingGoesLeft) {
 

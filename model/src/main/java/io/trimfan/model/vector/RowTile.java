@@ -17,17 +17,24 @@ final class RowTile {
     /** Per feature, the number of non-null values in the rows before this tile. */
     private final int[] firstValueIndexes;
 
+    /** By {@link InputColumn#stringIndex}. */
+    private final StringCursor[] strings;
+
     private @Nullable ColumnBatch batch;
     private int firstRow;
     private int rowCount;
 
     /** Requires that {@code maxRowCount} is a multiple of 64. */
-    RowTile(Signature signature, int maxRowCount) {
+    RowTile(Signature signature, InputColumn[] inputs, int maxRowCount) {
         this.maxRowCount = maxRowCount;
         firstCandidateFeatureIndex = (int) signature.getFeatures().stream()
                 .filter(feature -> !feature.scope().isPerCandidate())
                 .count();
         firstValueIndexes = new int[signature.getFeatures().size()];
+        strings = Arrays.stream(inputs)
+                .filter(input -> input.stringIndex() >= 0)
+                .map(input -> new StringCursor(input.featureIndex(), requireNonNull(input.dictionary()), maxRowCount))
+                .toArray(StringCursor[]::new);
     }
 
     /** Moves to the first tile of {@code newBatch}, which must have a row. */
@@ -38,6 +45,10 @@ final class RowTile {
         batch = newBatch;
         firstRow = 0;
         rowCount = Math.min(maxRowCount, newBatch.getRowCount());
+        for (StringCursor cursor : strings) {
+            cursor.moveToFirst(newBatch);
+        }
+        encodeStrings();
     }
 
     /** Moves to the next tile, or returns false if this is the last. */
@@ -47,13 +58,27 @@ final class RowTile {
             return false;
         }
         for (int featureIndex = firstCandidateFeatureIndex; featureIndex < firstValueIndexes.length; featureIndex++) {
-            for (int word = 0; word < getWordCount(); word++) {
-                firstValueIndexes[featureIndex] += Long.bitCount(getPresenceWord(featureIndex, word));
-            }
+            firstValueIndexes[featureIndex] += countTileValues(featureIndex);
         }
         firstRow += rowCount;
         rowCount = Math.min(maxRowCount, remainingRowCount);
+        encodeStrings();
         return true;
+    }
+
+    // A user or context column has its only value in the first tile, and later tiles leave its code as it is.
+    private void encodeStrings() {
+        for (StringCursor cursor : strings) {
+            cursor.encodeStrings(getSegment(), countTileValues(cursor.getFeatureIndex()));
+        }
+    }
+
+    private int countTileValues(int featureIndex) {
+        int valueCount = 0;
+        for (int word = 0; word < getWordCount(); word++) {
+            valueCount += Long.bitCount(getPresenceWord(featureIndex, word));
+        }
+        return valueCount;
     }
 
     MemorySegment getSegment() {
@@ -103,12 +128,11 @@ final class RowTile {
      * of rows, which is 1 for a user or context feature.
      */
     int decodeColumn(InputColumn input, double[] values, int firstIndex) {
-        MemorySegment segment = getSegment();
         int featureIndex = input.featureIndex();
         long offset = getElementOffset(
                 featureIndex, input.elementIndex(), input.type().getByteWidth());
         if (!input.perCandidate()) {
-            values[firstIndex] = getValueCount(featureIndex) == 0 ? Double.NaN : input.readValue(segment, offset, 0);
+            values[firstIndex] = getValueCount(featureIndex) == 0 ? Double.NaN : readValue(input, offset, 0);
             return 1;
         }
         Arrays.fill(values, firstIndex, firstIndex + rowCount, Double.NaN);
@@ -116,10 +140,17 @@ final class RowTile {
         for (int word = 0; word < getWordCount(); word++) {
             for (long rows = getPresenceWord(featureIndex, word); rows != 0; rows &= rows - 1) {
                 int row = word * Long.SIZE + Long.numberOfTrailingZeros(rows);
-                values[firstIndex + row] = input.readValue(segment, offset, valueIndex++);
+                values[firstIndex + row] = readValue(input, offset, valueIndex++);
             }
         }
         return rowCount;
+    }
+
+    /** Returns what tree nodes read for a non-null value of this tile. {@code offset} is from {@link #getElementOffset}. */
+    double readValue(InputColumn input, long offset, int valueIndex) {
+        return input.stringIndex() < 0
+                ? input.readValue(getSegment(), offset, valueIndex)
+                : strings[input.stringIndex()].getCode(valueIndex);
     }
 
     ColumnBatch getBatch() {

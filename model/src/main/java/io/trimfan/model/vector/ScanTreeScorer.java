@@ -27,7 +27,7 @@ final class ScanTreeScorer extends TreeScorer {
     private int visitCount;
 
     ScanTreeScorer(TreeEnsemble ensemble, ScanTrees trees) {
-        super(ensemble, RowSets.MAX_ROW_COUNT);
+        super(ensemble, trees.inputs, RowSets.MAX_ROW_COUNT);
         this.trees = trees;
         nodes = trees.nodes;
         lists = new NodeLists(nodes, 2 * trees.maxGroupLeafCount);

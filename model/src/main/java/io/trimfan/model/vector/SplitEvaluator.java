@@ -44,11 +44,11 @@ final class SplitEvaluator {
         if (visit.valueCount == 0) {
             return ScanTrees.getNullOutcome(tag);
         }
-        long bits = Elements.readBits(tile.getSegment(), visit.valueOffset, ScanTrees.getByteWidth(tag));
         if ((tag & USES_PREDICATE) != 0) {
-            double value = trees.inputs[ScanTrees.getInputIndex(tag)].decodeBits(bits);
+            double value = tile.readValue(trees.inputs[ScanTrees.getInputIndex(tag)], visit.valueOffset, 0);
             return trees.predicates.get((int) visit.operand).test(value) ? 1 : 0;
         }
+        long bits = Elements.readBits(tile.getSegment(), visit.valueOffset, ScanTrees.getByteWidth(tag));
         return (int) Bitsets.compareGreater(bits ^ ScanTrees.getFlipMask(tag), visit.operand);
     }
 
@@ -128,7 +128,7 @@ final class SplitEvaluator {
             for (long rows = rowSets.getWords()[visit.rowSet + word] & presence; rows != 0; rows &= rows - 1) {
                 long rowBit = Long.lowestOneBit(rows);
                 int valueIndex = firstValueIndex + Long.bitCount(presence & (rowBit - 1));
-                double value = input.readValue(tile.getSegment(), visit.valueOffset, valueIndex);
+                double value = tile.readValue(input, visit.valueOffset, valueIndex);
                 matches |= predicate.test(value) ? rowBit : 0;
             }
             visit.matches[word] = matches;

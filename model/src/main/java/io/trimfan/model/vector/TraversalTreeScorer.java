@@ -22,7 +22,7 @@ final class TraversalTreeScorer extends TreeScorer {
     private final double[] rowInputs;
 
     TraversalTreeScorer(TreeEnsemble ensemble, TraversalTrees trees) {
-        super(ensemble, InputMatrix.MAX_ROW_COUNT);
+        super(ensemble, trees.layout.getInputs(), InputMatrix.MAX_ROW_COUNT);
         this.trees = trees;
         nodes = trees.nodes;
         matrix = new InputMatrix(trees.layout, ensemble.precision());

@@ -11,9 +11,9 @@ abstract sealed class TreeScorer implements BatchScorer permits ScanTreeScorer, 
 
     private final double[] tileSums;
 
-    TreeScorer(TreeEnsemble ensemble, int maxTileRowCount) {
+    TreeScorer(TreeEnsemble ensemble, InputColumn[] inputs, int maxTileRowCount) {
         this.ensemble = ensemble;
-        tile = new RowTile(ensemble.getSignature(), maxTileRowCount);
+        tile = new RowTile(ensemble.getSignature(), inputs, maxTileRowCount);
         tileSums = new double[maxTileRowCount];
     }
 

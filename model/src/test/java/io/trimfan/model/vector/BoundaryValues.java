@@ -25,6 +25,8 @@ final class BoundaryValues {
         0, 64, (1 << 24) + 1, (1L << 53) + 1, (1L << 60) + (1L << 36), Long.MAX_VALUE - 1
     };
 
+    private static final long[] STRING_LENGTHS = {0, 8, 16, 300};
+
     private final SplittableRandom random;
 
     BoundaryValues(long seed) {
@@ -35,8 +37,17 @@ final class BoundaryValues {
         if (feature.nullable() && random.nextInt(4) == 0) {
             return FeatureValue.NULL;
         }
+        if (feature.isString()) {
+            return FeatureValue.ofString(feature, generateString());
+        }
         int length = feature.list() ? random.nextInt(4) : feature.getElementCount();
         return FeatureValue.ofEncoded(feature, length, _ -> generateBits(feature.type()));
+    }
+
+    /** The strings differ only in length or in their last byte, next to the word boundaries of the hash function. */
+    private String generateString() {
+        int length = (int) selectNeighbor(STRING_LENGTHS, Feature.MAX_STRING_SIZE);
+        return length == 0 ? "" : "\0".repeat(length - 1) + (char) random.nextInt(2);
     }
 
     private long generateBits(ValueType type) {

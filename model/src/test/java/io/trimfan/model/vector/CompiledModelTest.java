@@ -39,9 +39,11 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
 import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.lifecycle.BeforeContainer;
@@ -174,6 +176,43 @@ class CompiledModelTest implements FeatureProviders {
         for (TreeAlgorithm algorithm : TreeAlgorithm.values()) {
             assertEqualsReference(ensemble, CompiledModel.compile(ensemble, algorithm), inputs);
         }
+    }
+
+    @Property(tries = 60, seed = "7")
+    void scoresOfStringCategoriesEqualReference(
+            @ForAll("stringCatalogs") Catalog catalog,
+            @ForAll("rowCounts") int extraRowCount,
+            @ForAll("mixes") RandomRequest.Mix mix,
+            @ForAll long seed) {
+        Signature signature = FeatureArbitraries.selectSignature(
+                catalog, 6.0 / catalog.getFeatures().size(), seed);
+        RandomValues values = new RandomValues(seed, mix.nullFraction());
+        List<Input> inputs = IntStream.of(1024 + extraRowCount, 1, extraRowCount)
+                .mapToObj(rowCount -> Input.of(signature, values.generateRows(signature, rowCount)))
+                .toList();
+
+        assertRandomEnsemblesEqualReference(signature, inputs, seed);
+    }
+
+    @Provide("stringCatalogs")
+    Arbitrary<Catalog> provideStringCatalogs() {
+        return FeatureArbitraries.generateCatalogs(List.of(ValueType.STRING, ValueType.FLOAT32));
+    }
+
+    @Property(tries = 30, seed = "8")
+    void scoresOfNearlyEqualStringsEqualReference(@ForAll long seed) {
+        Feature feature =
+                Feature.of("category", Scope.CANDIDATE, ValueType.STRING).asNullable();
+        Signature signature = Signature.of(List.of(feature));
+        BoundaryValues values = new BoundaryValues(seed);
+        List<Map<String, FeatureValue>> rows = Stream.generate(
+                        () -> Map.of(feature.name(), values.generateValue(feature)))
+                .limit(150)
+                .toList();
+
+        // The first input supplies the categories, so the second has strings longer than any of them.
+        assertRandomEnsemblesEqualReference(
+                signature, List.of(Input.of(signature, rows.subList(0, 12)), Input.of(signature, rows)), seed);
     }
 
     @Property(seed = "4")
@@ -326,11 +365,16 @@ class CompiledModelTest implements FeatureProviders {
     }
 
     private static void assertRandomModelsEqualReference(Signature signature, List<Input> inputs, long seed) {
+        Model linear = new RandomModels(signature, inputs.getFirst().rows(), seed).generateLinearModel();
+        assertEqualsReference(linear, CompiledModel.compile(linear), inputs);
+        assertRandomEnsemblesEqualReference(signature, inputs, seed);
+    }
+
+    private static void assertRandomEnsemblesEqualReference(Signature signature, List<Input> inputs, long seed) {
         RandomModels models = new RandomModels(signature, inputs.getFirst().rows(), seed);
         TreeEnsemble ensemble = models.generateEnsemble(false);
-        for (Model model : List.of(models.generateLinearModel(), ensemble, models.generateEnsemble(true))) {
-            CompiledModel compiled = CompiledModel.compile(model);
-            assertEqualsReference(model, compiled, inputs);
+        for (Model model : List.of(ensemble, models.generateEnsemble(true))) {
+            assertEqualsReference(model, CompiledModel.compile(model), inputs);
         }
         for (TreeAlgorithm algorithm : TreeAlgorithm.values()) {
             assertEqualsReference(ensemble, CompiledModel.compile(ensemble, algorithm), inputs);

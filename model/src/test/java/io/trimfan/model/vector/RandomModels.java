@@ -1,5 +1,7 @@
 package io.trimfan.model.vector;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.math.Quantiles;
@@ -41,12 +43,26 @@ final class RandomModels {
         List<InputEncoding> rareEncodings =
                 List.of(InputEncoding.Numeric.FLUSH_TO_ZERO, InputEncoding.Numeric.ZERO_AS_MISSING, CATEGORY_CODES);
         for (Feature feature : signature.getFeatures()) {
-            for (int element = 0; !feature.list() && element < feature.getElementCount(); element++) {
+            for (int copy = 0; feature.isString() && copy < 2; copy++) {
+                inputs.add(new TreeInput(signature.indexOf(feature.name()), 0, generateStringCodes(feature)));
+            }
+            for (int element = 0; !feature.isVariableLength() && element < feature.getElementCount(); element++) {
                 InputEncoding encoding =
                         random.nextInt(4) == 0 ? selectOne(rareEncodings) : InputEncoding.Numeric.IDENTITY;
                 inputs.add(new TreeInput(signature.indexOf(feature.name()), element, encoding));
             }
         }
+    }
+
+    /** Leaves out about a quarter of the sample's strings, which are then unseen categories. */
+    private InputEncoding generateStringCodes(Feature feature) {
+        return new InputEncoding.StringCodes(sampleRows.stream()
+                .map(row -> row.get(feature.name()))
+                .filter(value -> !value.isNull())
+                .map(FeatureValue::getString)
+                .distinct()
+                .filter(_ -> random.nextInt(4) > 0)
+                .collect(toImmutableMap(category -> category, _ -> random.nextInt(128))));
     }
 
     void removeCategoryCodeInputs() {
@@ -152,6 +168,9 @@ final class RandomModels {
         String name = signature.getFeatures().get(input.featureIndex()).name();
         FeatureValue value =
                 sampleRows.isEmpty() ? FeatureValue.NULL : selectOne(sampleRows).get(name);
+        if (input.encoding() instanceof InputEncoding.StringCodes codes && !value.isNull()) {
+            return codes.codeByCategory().getOrDefault(value.getString(), 0);
+        }
         return value.isNull() ? random.nextGaussian() : value.getDouble(input.elementIndex());
     }
 
