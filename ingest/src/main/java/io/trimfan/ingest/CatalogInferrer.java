@@ -5,6 +5,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.ValueType;
 import io.trimfan.ingest.file.ColumnResolver;
 import io.trimfan.ingest.file.FeatureFileReader;
 import io.trimfan.ingest.file.FeatureFileReader.Chunk;
@@ -73,8 +74,10 @@ public final class CatalogInferrer {
 
         void profileFile(Path file) {
             try (FeatureFileReader reader = FeatureFiles.openFile(file, options, this)) {
-                reader.getDeclaredTypes()
-                        .forEach((slot, type) -> columns.get(slot).declareType(type));
+                Map<Integer, ValueType> declaredTypes = reader.getDeclaredTypes();
+                for (int slot = 0; slot < columns.size(); slot++) {
+                    columns.get(slot).startFile(declaredTypes.get(slot));
+                }
                 for (Chunk chunk = reader.readChunk(); chunk != null && errors.isEmpty(); chunk = reader.readChunk()) {
                     chunk.decodeRows(this);
                 }
@@ -100,6 +103,11 @@ public final class CatalogInferrer {
         @Override
         public int resolveKey(String name) {
             return slotsByName.computeIfAbsent(name, this::addColumn);
+        }
+
+        @Override
+        public int resolveOptionalColumn(String name) {
+            return resolveKey(name);
         }
 
         private int addColumn(String name) {

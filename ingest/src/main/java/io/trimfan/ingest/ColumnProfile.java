@@ -3,6 +3,7 @@ package io.trimfan.ingest;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import io.trimfan.core.catalog.Feature;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.IntSummaryStatistics;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What the values of one column have in common. */
@@ -19,10 +21,17 @@ final class ColumnProfile {
     /** Above this, float32 cannot tell consecutive integers apart, which ruins timestamps and counts. */
     private static final double MAX_FLOAT32_MAGNITUDE = 0x1p24;
 
+    private static final long MAX_FLOAT64_INTEGER = 1L << 53;
+    private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
+
     private final String name;
-    private final Set<ValueType> declaredTypes = EnumSet.noneOf(ValueType.class);
-    private final Set<ValueType> observedTypes = EnumSet.noneOf(ValueType.class);
+
+    /** The types that files declare, and the type of each value of the other files. */
+    private final Set<ValueType> types = EnumSet.noneOf(ValueType.class);
+
     private final IntSummaryStatistics arrayLengths = new IntSummaryStatistics();
+    private boolean isTypeDeclared;
+    private long maxIntegerMagnitude;
     private long scalarCount;
     private @Nullable String problem;
 
@@ -34,8 +43,12 @@ final class ColumnProfile {
         return name;
     }
 
-    void declareType(ValueType type) {
-        declaredTypes.add(type);
+    /** Precedes the values of each file. {@code declaredType} is null if only the values can show the type. */
+    void startFile(@Nullable ValueType declaredType) {
+        isTypeDeclared = declaredType != null;
+        if (declaredType != null) {
+            types.add(declaredType);
+        }
     }
 
     /** Records why the column cannot be a feature. */
@@ -55,31 +68,49 @@ final class ColumnProfile {
 
     // A type can never change, so small values do not select int8 or float16.
     void observeLong(long value) {
-        observedTypes.add(value == (int) value ? ValueType.INT32 : ValueType.INT64);
+        maxIntegerMagnitude = Math.max(maxIntegerMagnitude, Math.abs(Math.max(value, -Long.MAX_VALUE)));
+        observeType(value == (int) value ? ValueType.INT32 : ValueType.INT64);
     }
 
+    // Any rounding can cross a tree's threshold, even if the value then prints the same, as 0.1 does.
     void observeDouble(double value) {
-        observedTypes.add(Math.abs(value) <= MAX_FLOAT32_MAGNITUDE ? ValueType.FLOAT32 : ValueType.FLOAT64);
+        boolean isFloat32 = (float) value == value && Math.abs(value) <= MAX_FLOAT32_MAGNITUDE;
+        observeType(isFloat32 ? ValueType.FLOAT32 : ValueType.FLOAT64);
     }
 
     void observeText(String text) {
         if (Ascii.equalsIgnoreCase(text, "true") || Ascii.equalsIgnoreCase(text, "false")) {
-            observedTypes.add(ValueType.BOOL);
-            return;
+            observeType(ValueType.BOOL);
+        } else if (INTEGER.matcher(text).matches()) {
+            observeIntegerText(text);
+        } else {
+            // Java also parses suffixes and hexadecimal, such as 7d and 0x1p3, which a load refuses.
+            Double real = CharMatcher.anyOf("dDfFxX").matchesAnyOf(text) ? null : Doubles.tryParse(text);
+            if (real != null) {
+                observeDouble(real);
+            } else if (problem == null) {
+                reportProblem("value '%.100s' is not a number".formatted(text));
+            }
         }
-        Long integer = Longs.tryParse(text);
-        Double real = integer == null ? Doubles.tryParse(text) : null;
+    }
+
+    private void observeIntegerText(String text) {
+        Long integer = Longs.tryParse(text.startsWith("+") ? text.substring(1) : text);
         if (integer != null) {
             observeLong(integer);
-        } else if (real != null) {
-            observeDouble(real);
         } else if (problem == null) {
-            reportProblem("value '%.100s' is not a number".formatted(text));
+            reportProblem("integer %.100s exceeds int64, and float64 would round it".formatted(text));
+        }
+    }
+
+    private void observeType(ValueType type) {
+        if (!isTypeDeclared) {
+            types.add(type);
         }
     }
 
     boolean isTypeUnknown() {
-        return declaredTypes.isEmpty() && observedTypes.isEmpty();
+        return types.isEmpty();
     }
 
     /** Returns a feature that holds every observed value, or throws the reason why there is none. */
@@ -104,15 +135,21 @@ final class ColumnProfile {
     }
 
     private ValueType selectType() {
-        if (declaredTypes.size() == 1) {
-            return Collections.max(declaredTypes);
+        if (types.size() <= 1) {
+            return types.stream().findFirst().orElse(ValueType.FLOAT32);
         }
-        if (observedTypes.contains(ValueType.BOOL) && observedTypes.size() > 1) {
+        if (types.contains(ValueType.BOOL)) {
             throw invalidArgument("it has both booleans and numbers");
         }
-        if (observedTypes.contains(ValueType.INT64) && observedTypes.contains(ValueType.FLOAT32)) {
-            return ValueType.FLOAT64;
+        ValueType widestType = Collections.max(types);
+        if (!widestType.isFloatingPoint()) {
+            return widestType;
         }
-        return observedTypes.isEmpty() ? ValueType.FLOAT32 : Collections.max(observedTypes);
+        if (maxIntegerMagnitude > MAX_FLOAT64_INTEGER) {
+            throw invalidArgument("it has both floating-point numbers and integers above 2^53, which float64 rounds");
+        }
+        return widestType == ValueType.FLOAT64 || maxIntegerMagnitude > MAX_FLOAT32_MAGNITUDE
+                ? ValueType.FLOAT64
+                : ValueType.FLOAT32;
     }
 }

@@ -113,6 +113,11 @@ final class LoadSchema implements ColumnResolver {
         return findSlot(resolvedName);
     }
 
+    @Override
+    public int resolveOptionalColumn(String name) {
+        return findSlot(resolveName(name));
+    }
+
     /** Returns the only known name that resembles {@code name}, or else {@code name} itself. */
     private String resolveName(String name) {
         List<String> matches = namesByNormalizedName.get(normalizeName(name));

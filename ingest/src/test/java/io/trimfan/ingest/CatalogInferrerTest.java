@@ -4,17 +4,26 @@ import static io.trimfan.core.catalog.Scope.CANDIDATE;
 import static io.trimfan.ingest.TestLoad.AGE;
 import static io.trimfan.ingest.TestLoad.CTR;
 import static io.trimfan.ingest.TestLoad.TAGS;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.value.FeatureValue;
 import io.trimfan.ingest.CatalogInferrer.Draft;
 import io.trimfan.ingest.file.ReadOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CatalogInferrerTest {
     private static final Feature EMBEDDING =
@@ -64,6 +73,70 @@ class CatalogInferrerTest {
                         Feature.of("likes", CANDIDATE, ValueType.INT32),
                         Feature.of("unused", CANDIDATE, ValueType.FLOAT32).asNullable());
         assertThat(draft.notes()).containsExactly("column 'unused' has no values, so check its type");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0.5, -0.25, FLOAT32",
+        "0.10000000149011612, 16777216, FLOAT32",
+        "0.5, 0.1, FLOAT64",
+        "0.5, 48.858372, FLOAT64",
+        "0.5, 1e-60, FLOAT64",
+        "0.5, 16777217, FLOAT64",
+        "1, +9007199254740993, INT64"
+    })
+    void selectsTypeThatHoldsEveryValueExactly(String first, String second, ValueType type) throws IOException {
+        Draft draft = inferAndLoad(load.writeText("rows.csv", "id,x\n1," + first + "\n2," + second));
+
+        assertThat(draft.features()).containsExactly(Feature.of("x", CANDIDATE, type));
+    }
+
+    @Test
+    void inferredTypesNeverChangeRandomNumbers() throws IOException {
+        Random random = new Random(1);
+        List<String> texts = Stream.<Number>generate(() -> switch (random.nextInt(4)) {
+                    case 0 -> Float.valueOf(random.nextFloat());
+                    case 1 -> Double.valueOf(random.nextFloat());
+                    case 2 -> Double.valueOf(random.nextGaussian());
+                    default -> Integer.valueOf(random.nextInt() >> random.nextInt(Integer.SIZE));
+                })
+                .limit(500)
+                .map(Number::toString)
+                .toList();
+        String header =
+                IntStream.range(0, texts.size()).mapToObj(index -> ",x" + index).collect(joining());
+
+        inferAndLoad(load.writeText(
+                "rows.csv", "id%s\n1%s\n2,%s".formatted(header, ",0.5".repeat(texts.size()), String.join(",", texts))));
+
+        Map<String, FeatureValue> values = load.fetchValues(2);
+        for (int index = 0; index < texts.size(); index++) {
+            assertThat(values.get("x" + index).getDouble(0)).isEqualTo(Double.parseDouble(texts.get(index)));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 18446744073709551615, exceeds int64", "0.5, 9007199254740993, above 2^53"})
+    void omitsColumnThatNoTypeHolds(String first, String second, String expectedText) throws IOException {
+        Draft draft = inferAndLoad(load.writeText("rows.csv", "id,age,x\n1,1," + first + "\n2,1," + second));
+
+        assertThat(draft.notes()).singleElement().asString().contains("'x' is omitted", expectedText);
+    }
+
+    @Test
+    void widensDeclaredTypeForTheValuesOfAnotherFile() throws Exception {
+        Path directory = load.writeText("table/z.csv", "id,x\n2,0.1").getParent();
+        Files.move(load.writeParquet("SELECT 1 AS id, 0.5::FLOAT AS x", "snappy"), directory.resolve("a.parquet"));
+
+        assertThat(inferAndLoad(directory).features()).containsExactly(Feature.of("x", CANDIDATE, ValueType.FLOAT64));
+    }
+
+    @Test
+    void includesPartitionColumns() throws IOException {
+        load.writeText("table/day=9/rows.jsonl", "{\"id\":1}");
+
+        assertThat(inferAndLoad(load.directory.resolve("table")).features())
+                .containsExactly(Feature.of("day", CANDIDATE, ValueType.INT32));
     }
 
     @Test

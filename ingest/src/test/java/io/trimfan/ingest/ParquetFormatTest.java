@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.ingest.file.DecimalMark;
+import io.trimfan.ingest.file.ReadOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -62,6 +64,7 @@ class ParquetFormatTest {
             0.1::DOUBLE                   | FLOAT16 | 0.1
             (-1.25)::DECIMAL(9, 2)        | FLOAT64 | -1.25
             (-1.25)::DECIMAL(30, 10)      | FLOAT64 | -1.25
+            9007199254740993::DECIMAL(38, 9) | INT64 | 9007199254740993
             '9007199254740993'            | INT64   | 9007199254740993
             """)
     void convertsColumnToFeatureType(String expression, ValueType type, String expectedValue) throws Exception {
@@ -123,6 +126,42 @@ class ParquetFormatTest {
                 assertThat(summary.error()).startsWith(file.toString());
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"empty-first-page.parquet", "empty-middle-page.parquet"})
+    void skipsDataPageWithoutValues(String name) throws Exception {
+        Feature likeCount = Feature.of("like_count", CANDIDATE, ValueType.INT32);
+        load.features = List.of(likeCount);
+
+        assertThat(load.loadFile(Path.of("src/test/resources", name)).error()).isNull();
+        assertThat(LongStream.of(11, 12, 13)
+                        .mapToObj(id -> load.fetchValues(id).get("like_count").getLong(0)))
+                .containsExactly(70L, 80L, 90L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"range-index.parquet, id", "unnamed-range-index.parquet, __index_level_0__"})
+    void readsIdsFromPandasRangeIndex(String name, String idColumn) throws Exception {
+        load.features = List.of(AGE);
+        load.readOptions = new ReadOptions(idColumn, DecimalMark.UNKNOWN);
+
+        assertThat(load.loadFile(Path.of("src/test/resources", name)).writtenRowCount())
+                .isEqualTo(5);
+        for (long age = 0; age < 5; age++) {
+            assertThat(load.fetchValues(100 - 3 * age)).containsEntry("age", FeatureValue.ofLongs(AGE, age));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"unnamed-range-index.parquet, missing: [id]", "filtered-range-index.parquet, index=True"})
+    void refusesRangeIndexThatMayNotHoldTheIds(String name, String expectedText) throws Exception {
+        load.features = List.of(AGE);
+
+        LoadSummary summary = load.loadFile(Path.of("src/test/resources", name));
+
+        assertThat(summary.error()).contains(expectedText);
+        assertThat(summary.writtenRowCount()).isZero();
     }
 
     /** DuckDB writes none of these: version 2 pages, checksums, float16, several pages per column chunk. */

@@ -4,16 +4,21 @@ import static io.trimfan.ingest.TestLoad.AGE;
 import static io.trimfan.ingest.TestLoad.CTR;
 import static io.trimfan.ingest.TestLoad.TAGS;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.github.luben.zstd.Zstd;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.ingest.file.DecimalMark;
 import io.trimfan.ingest.file.ReadOptions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.zip.GZIPOutputStream;
@@ -21,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class TextFormatsTest {
@@ -67,6 +73,22 @@ class TextFormatsTest {
         assertSampleRows(load.loadFile(file));
     }
 
+    @Test
+    void readsZstandardAndRefusesItTruncated() throws IOException {
+        byte[] bytes = Zstd.compress(CSV.getBytes(UTF_8));
+        Path file = load.directory.resolve("rows.csv.zst");
+
+        assertThat(load.loadFile(Files.write(file, Arrays.copyOf(bytes, bytes.length - 5)))
+                        .error())
+                .contains("corrupt");
+        assertSampleRows(load.loadFile(Files.write(file, bytes)));
+    }
+
+    @Test
+    void headerMayStartWithTheSignatureOfABinaryFormat() throws IOException {
+        assertSampleRows(load.loadText("ORCID," + CSV.strip().replace("\n", "\n0,")));
+    }
+
     private void assertSampleRows(LoadSummary summary) {
         assertThat(summary.error()).isNull();
         assertThat(load.fetchValues(9007199254740993L))
@@ -96,6 +118,9 @@ class TextFormatsTest {
                 arguments("column 1: id is '1.23457E+17'", HEADER + "1.23457E+17,,1,"),
                 arguments("column 2: value '1,234' of 'ctr_7d' is ambiguous", HEADER + "1,\"1,234\",1,"),
                 arguments("column 3: value '1.000' of 'age' is ambiguous", "id;ctr_7d;age;tags\n1;0,5;1.000;"),
+                arguments(
+                        "value '25.000' of 'age' is ambiguous: pass --decimal-point", "id;ctr_7d;age;tags\n1;;25.000;"),
+                arguments("value '-1.250' of 'ctr_7d' is ambiguous", "id\tctr_7d\tage\ttags\n1\t-1.250\t1\t"),
                 arguments("line 2: the row has 5 columns, and the header has 4", HEADER + "1,0,5,1,"),
                 arguments("line 2 is not valid CSV", HEADER + "1,\"0.5,1,\n2,,1,\n"),
                 arguments("missing: [ctr_7d, tags]", "id,age\n1,1"),
@@ -128,10 +153,27 @@ class TextFormatsTest {
 
     @Test
     void optionsResolveAmbiguousFile() throws IOException {
-        load.readOptions = new ReadOptions("post_id", true);
+        load.readOptions = new ReadOptions("post_id", DecimalMark.COMMA);
 
         assertThat(load.loadText("Post ID;ctr_7d;age;tags\n1;1,250;1;").error()).isNull();
         assertThat(load.fetchValues(1)).containsEntry("ctr_7d", FeatureValue.ofDoubles(CTR, 1.25));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ; | 0.5   | UNKNOWN
+            , | 1.250 | UNKNOWN
+            ; | 1.250 | POINT
+            """)
+    void pointIsDecimalMarkWhereValueSeparatorOrOptionShowsIt(String separator, double ctr, DecimalMark mark)
+            throws IOException {
+        load.readOptions = new ReadOptions("id", mark);
+        String text = (HEADER + "1," + String.format(Locale.ROOT, "%.3f", ctr) + ",25.000,").replace(",", separator);
+
+        assertThat(load.loadText(text).error()).isNull();
+        assertThat(load.fetchValues(1))
+                .containsEntry("age", FeatureValue.ofLongs(AGE, 25))
+                .containsEntry("ctr_7d", FeatureValue.ofDoubles(CTR, ctr));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.trimfan.cli.features;
 
+import io.trimfan.core.TrimfanException;
+import io.trimfan.ingest.file.DecimalMark;
 import io.trimfan.ingest.file.ReadOptions;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,11 +25,20 @@ final class FileOptions {
     @Option(names = "--decimal-comma", description = "Read a CSV value such as 1,234 as 1.234.")
     private boolean decimalComma;
 
+    @Option(names = "--decimal-point", description = "Read a CSV value such as 25.000 as 25.")
+    private boolean decimalPoint;
+
     List<Path> getPaths() {
         return paths;
     }
 
     ReadOptions toReadOptions() {
-        return new ReadOptions(idColumn, decimalComma);
+        if (decimalComma && decimalPoint) {
+            throw TrimfanException.invalidArgument("--decimal-comma and --decimal-point exclude each other");
+        }
+        if (decimalComma) {
+            return new ReadOptions(idColumn, DecimalMark.COMMA);
+        }
+        return new ReadOptions(idColumn, decimalPoint ? DecimalMark.POINT : DecimalMark.UNKNOWN);
     }
 }

@@ -16,6 +16,9 @@ public interface ColumnResolver {
     /** Returns the slot of a key of a JSON object. Runs on the thread that decodes the chunk. */
     int resolveKey(String name);
 
+    /** Returns the slot of a column that is ignored unless it is a feature, such as a partition of JSON Lines files. */
+    int resolveOptionalColumn(String name);
+
     /** Reports a column whose type no feature can have. If this returns, the reader skips the column's values. */
     void rejectColumnType(int slot, String typeName);
 

@@ -14,8 +14,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table with a header, as spreadsheets, databases and data frame libraries export it. */
@@ -26,10 +26,6 @@ final class CsvReader implements FeatureFileReader {
     private static final int CHUNK_LENGTH = 1 << 18;
     private static final Set<String> NULL_TEXTS =
             Set.of("", "null", "NULL", "None", "NA", "N/A", "n/a", "#N/A", "<NA>", "\\N");
-
-    /** A number whose comma cannot be a thousands separator. */
-    private static final Pattern DECIMAL_COMMA =
-            Pattern.compile("[+-]?(?![1-9]\\d{0,2},\\d{3}$)\\d*,\\d+([eE][+-]?\\d+)?");
 
     private static final Splitter COMMA_SPLITTER = Splitter.on(',').trimResults();
     private static final Splitter WHITESPACE_SPLITTER =
@@ -42,7 +38,7 @@ final class CsvReader implements FeatureFileReader {
     private final CsvTokenizer tokenizer;
     private final List<String> names;
     private final int[] slots;
-    private final boolean decimalComma;
+    private final DecimalMark decimalMark;
     private List<CsvRecord> firstRecords;
 
     CsvReader(Path file, TextInput input, ReadOptions options, ColumnResolver resolver) throws IOException {
@@ -57,7 +53,10 @@ final class CsvReader implements FeatureFileReader {
             skipped = tokenizer.readRecord();
         } while (skipped != null && skipped.lineNumber() < header.lineNumber());
         firstRecords = readRecords(tokenizer);
-        decimalComma = options.decimalComma() || firstRecords.stream().anyMatch(this::hasDecimalComma);
+        decimalMark = options.decimalMark() == DecimalMark.UNKNOWN
+                ? DecimalMark.detectMark(
+                        firstRecords.stream().flatMap(this::selectReadFields).toList(), header.separator())
+                : options.decimalMark();
     }
 
     /** The header is the record that names the ID column, under the separator that gives it the most fields. */
@@ -86,11 +85,10 @@ final class CsvReader implements FeatureFileReader {
                         options.idColumn(), HEADER_SEARCH_LINES));
     }
 
-    private boolean hasDecimalComma(CsvRecord record) {
+    private Stream<String> selectReadFields(CsvRecord record) {
         return IntStream.range(0, Math.min(slots.length, record.fields().size()))
                 .filter(index -> slots[index] != ColumnResolver.IGNORED)
-                .anyMatch(index ->
-                        DECIMAL_COMMA.matcher(record.fields().get(index)).matches());
+                .mapToObj(record.fields()::get);
     }
 
     private static List<CsvRecord> readRecords(CsvTokenizer tokenizer) throws IOException {
@@ -153,23 +151,8 @@ final class CsvReader implements FeatureFileReader {
                             .limit(Feature.MAX_LIST_LENGTH + 1L)
                             .toArray(String[]::new));
         } else {
-            sink.setText(slots[index], normalizeNumber(text, names.get(index)));
+            sink.setText(slots[index], decimalMark.normalizeNumber(text, names.get(index)));
         }
-    }
-
-    private String normalizeNumber(String text, String columnName) {
-        char otherMark = decimalComma ? '.' : ',';
-        if (text.indexOf(otherMark) >= 0
-                && CharMatcher.anyOf("0123456789+-.,eE").matchesAllOf(text)) {
-            throw invalidArgument(
-                    "value '%.100s' of '%s' is ambiguous: %s",
-                    text,
-                    columnName,
-                    decimalComma
-                            ? "the file uses decimal commas; use one decimal mark and no thousands separators"
-                            : "pass --decimal-comma if the comma is the decimal mark, or remove thousands separators");
-        }
-        return decimalComma ? text.replace(',', '.') : text;
     }
 
     @Override

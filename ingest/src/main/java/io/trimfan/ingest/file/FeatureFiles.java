@@ -20,8 +20,8 @@ public final class FeatureFiles {
     private FeatureFiles() {}
 
     /**
-     * Replaces each directory by the files below it, sorted by path. Names that start with a dot or an underscore are
-     * skipped, as Spark and Hive skip them.
+     * Replaces each directory by the files below it, in {@link PathOrder}. Names that start with a dot or an underscore
+     * are skipped unless they are partitions, as in Spark.
      */
     public static List<Path> listFiles(List<Path> paths) throws IOException {
         List<Path> files = new ArrayList<>();
@@ -29,13 +29,16 @@ public final class FeatureFiles {
             try (Stream<Path> entries = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
                 List<Path> found = entries.filter(
                                 entry -> !Files.isDirectory(entry) && !isHidden(path.relativize(entry)))
-                        .sorted()
                         .toList();
                 if (found.isEmpty()) {
                     throw invalidArgument("directory %s contains no feature files", path);
                 }
-                files.addAll(found);
+                files.addAll(PathOrder.sortPaths(found));
             }
+        }
+        TableFormats tableFormats = new TableFormats();
+        for (Path file : files) {
+            tableFormats.checkOutsideTable(file);
         }
         return files;
     }
@@ -43,11 +46,17 @@ public final class FeatureFiles {
     private static boolean isHidden(Path relativePath) {
         return Streams.stream(relativePath)
                 .map(Path::toString)
-                .anyMatch(name -> name.startsWith(".") || name.startsWith("_"));
+                .anyMatch(name -> name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
     }
 
     /** Opens a JSON Lines, CSV or Parquet file, recognized by its content. */
     public static FeatureFileReader openFile(Path file, ReadOptions options, ColumnResolver resolver)
+            throws IOException {
+        PartitionColumns partitionColumns = new PartitionColumns(file, resolver);
+        return partitionColumns.addValues(openReader(file, options, partitionColumns));
+    }
+
+    private static FeatureFileReader openReader(Path file, ReadOptions options, ColumnResolver resolver)
             throws IOException {
         TextInput input = TextInput.open(file);
         try {
@@ -57,7 +66,7 @@ public final class FeatureFiles {
                 if (!Files.isRegularFile(file)) {
                     throw invalidArgument("Parquet cannot be read from a pipe");
                 }
-                return ParquetReader.open(file, resolver);
+                return ParquetReader.open(file, options, resolver);
             }
             if (prefix.isEmpty() || prefix.startsWith("{") || prefix.startsWith("[")) {
                 return new JsonLinesReader(file, input, resolver);

@@ -1,8 +1,10 @@
 package io.trimfan.ingest.file;
 
 import io.trimfan.core.TrimfanException;
+import io.trimfan.ingest.file.ParquetReader.IndexColumn;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Consecutive values of each column, which it transposes into rows. */
 final class ParquetChunk implements FeatureFileReader.Chunk {
@@ -33,14 +35,17 @@ final class ParquetChunk implements FeatureFileReader.Chunk {
     private final long firstRowNumber;
     private final int rowCount;
     private final ParquetValues[] columns;
+    private final @Nullable IndexColumn indexColumn;
     private final int[] slots;
     private final boolean[] isReal;
 
-    ParquetChunk(Path file, long firstRowNumber, int rowCount, ParquetValues[] columns) {
+    ParquetChunk(
+            Path file, long firstRowNumber, int rowCount, ParquetValues[] columns, @Nullable IndexColumn indexColumn) {
         this.file = file;
         this.firstRowNumber = firstRowNumber;
         this.rowCount = rowCount;
         this.columns = columns;
+        this.indexColumn = indexColumn;
         slots = new int[columns.length];
         isReal = new boolean[columns.length];
         for (int index = 0; index < columns.length; index++) {
@@ -98,6 +103,9 @@ final class ParquetChunk implements FeatureFileReader.Chunk {
                 }
             }
             columnIndex = columns.length;
+            if (indexColumn != null) {
+                sink.setLong(indexColumn.slot(), indexColumn.index().getValue(firstRowNumber - 1 + rowIndex));
+            }
             sink.finishRow();
         } catch (TrimfanException e) {
             int columnNumber = columnIndex < columns.length

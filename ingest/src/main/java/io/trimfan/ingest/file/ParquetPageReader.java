@@ -108,7 +108,7 @@ final class ParquetPageReader implements PageReader {
     @Override
     public @Nullable DictionaryPage readDictionaryPage() {
         try {
-            PageHeader header = Util.readPageHeader(input);
+            PageHeader header = readHeader();
             DictionaryPageHeader dictionary = header.getDictionary_page_header();
             if (dictionary == null) {
                 nextHeader = header;
@@ -135,7 +135,7 @@ final class ParquetPageReader implements PageReader {
     @Override
     public DataPage readPage() {
         try {
-            PageHeader header = nextHeader == null ? Util.readPageHeader(input) : nextHeader;
+            PageHeader header = nextHeader == null ? readHeader() : nextHeader;
             nextHeader = null;
             return switch (header.getType()) {
                 case DATA_PAGE -> readPageV1(header);
@@ -146,6 +146,23 @@ final class ParquetPageReader implements PageReader {
             };
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Skips pages without values: the library's column reader would take one value from each. */
+    private PageHeader readHeader() throws IOException {
+        while (true) {
+            PageHeader header = Util.readPageHeader(input);
+            boolean hasNoValues = switch (header.getType()) {
+                case DATA_PAGE -> header.getData_page_header().getNum_values() == 0;
+                case DATA_PAGE_V2 -> header.getData_page_header_v2().getNum_values() == 0;
+                case INDEX_PAGE -> true;
+                case DICTIONARY_PAGE -> false;
+            };
+            if (!hasNoValues) {
+                return header;
+            }
+            IOUtils.skipFully(input, header.getCompressed_page_size());
         }
     }
 
@@ -196,6 +213,9 @@ final class ParquetPageReader implements PageReader {
     }
 
     private byte[] decompressBytes(byte[] compressed, int size) throws IOException {
+        if (size == 0) {
+            return new byte[0]; // Some writers leave out the codec's empty frame.
+        }
         byte[] bytes = switch (column.getCodec()) {
             case UNCOMPRESSED -> compressed;
             case SNAPPY -> {

@@ -3,6 +3,7 @@ package io.trimfan.ingest.file;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.Lists;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.catalog.ValueType;
 import java.io.IOException;
@@ -38,9 +39,12 @@ final class ParquetReader implements FeatureFileReader {
 
     record Column(ParquetField field, ParquetType type, int slot) {}
 
+    record IndexColumn(PandasRangeIndex index, int slot) {}
+
     private final Path file;
     private final FileChannel channel;
     private final List<Column> columns;
+    private final @Nullable IndexColumn indexColumn;
     private final Iterator<RowGroup> rowGroups;
     private final long totalRowCount;
     private List<ColumnReader> columnReaders = List.of();
@@ -48,19 +52,32 @@ final class ParquetReader implements FeatureFileReader {
     private long rowGroupEnd;
     private long readRowCount;
 
-    private ParquetReader(Path file, FileChannel channel, ColumnResolver resolver) throws IOException {
+    private ParquetReader(Path file, FileChannel channel, ReadOptions options, ColumnResolver resolver)
+            throws IOException {
         this.file = file;
         this.channel = channel;
         FileMetaData footer = readFooter(channel);
         totalRowCount = footer.getNum_rows();
         rowGroups = footer.getRow_groups().iterator();
-        columns = resolveColumns(ParquetField.listFields(footer.getSchema()), resolver);
+        List<ParquetField> fields = ParquetField.listFields(footer.getSchema());
+        List<String> names = new ArrayList<>(Lists.transform(fields, ParquetField::getName));
+        PandasRangeIndex index = PandasRangeIndex.findIndex(footer, options);
+        if (index != null && !names.contains(index.name())) {
+            names.add(index.name());
+        }
+        int[] slots = resolver.resolveHeader(names);
+        columns = createColumns(fields, slots, resolver);
+        boolean readsIndex = slots.length > fields.size() && slots[fields.size()] != ColumnResolver.IGNORED;
+        indexColumn = readsIndex ? new IndexColumn(index, slots[fields.size()]) : null;
+        if (readsIndex) {
+            index.checkRowCount(totalRowCount);
+        }
     }
 
-    static ParquetReader open(Path file, ColumnResolver resolver) throws IOException {
+    static ParquetReader open(Path file, ReadOptions options, ColumnResolver resolver) throws IOException {
         FileChannel channel = FileChannel.open(file);
         try {
-            return new ParquetReader(file, channel, resolver);
+            return new ParquetReader(file, channel, options, resolver);
         } catch (IOException | RuntimeException e) {
             channel.close();
             throw e;
@@ -71,16 +88,15 @@ final class ParquetReader implements FeatureFileReader {
         long trailerOffset = Math.max(0, channel.size() - TRAILER_SIZE);
         byte[] trailer = ParquetPageReader.openStream(channel, trailerOffset).readNBytes(TRAILER_SIZE);
         if (trailerOffset == 0 || !new String(trailer, ISO_8859_1).endsWith(MAGIC)) {
-            throw invalidArgument("the Parquet footer is missing, so the file is truncated or still being written");
+            throw invalidArgument(
+                    "the Parquet footer is missing, so the file is truncated, still being written, or compressed as a whole");
         }
         return Util.readFileMetaData(ParquetPageReader.openStream(channel, trailerOffset - Bytes.getInt(trailer, 0)));
     }
 
-    private static List<Column> resolveColumns(List<ParquetField> fields, ColumnResolver resolver) {
-        int[] slots = resolver.resolveHeader(
-                fields.stream().map(ParquetField::getName).toList());
+    private static List<Column> createColumns(List<ParquetField> fields, int[] slots, ColumnResolver resolver) {
         List<Column> columns = new ArrayList<>();
-        for (int index = 0; index < slots.length; index++) {
+        for (int index = 0; index < fields.size(); index++) {
             if (slots[index] == ColumnResolver.IGNORED) {
                 continue;
             }
@@ -117,7 +133,7 @@ final class ParquetReader implements FeatureFileReader {
         Collections.shuffle(schedule);
         ForkJoinTask.invokeAll(schedule);
         ParquetValues[] values = tasks.stream().map(ForkJoinTask::join).toArray(ParquetValues[]::new);
-        Chunk chunk = new ParquetChunk(file, readRowCount + 1, rowCount, values);
+        Chunk chunk = new ParquetChunk(file, readRowCount + 1, rowCount, values, indexColumn);
         readRowCount += rowCount;
         return chunk;
     }
@@ -134,7 +150,7 @@ final class ParquetReader implements FeatureFileReader {
         long valueCount = rowGroup.getColumns().stream()
                 .mapToLong(chunk -> chunk.getMeta_data().getNum_values())
                 .sum();
-        rowsPerChunk = Math.clamp(VALUES_PER_CHUNK * rowCount / valueCount, 1, MAX_ROWS_PER_CHUNK);
+        rowsPerChunk = Math.clamp(VALUES_PER_CHUNK * rowCount / Math.max(1, valueCount), 1, MAX_ROWS_PER_CHUNK);
         rowGroupEnd += rowCount;
     }
 

@@ -45,7 +45,7 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
             case DECIMAL ->
                 ofTexts(
                         leaf.getScale() == 0 ? ValueType.INT64 : ValueType.FLOAT64,
-                        reader -> readDecimal(leaf, reader).toString());
+                        reader -> formatDecimal(readDecimal(leaf, reader)));
             default -> null;
         };
     }
@@ -76,6 +76,12 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
 
     private static String readString(ColumnReader reader) {
         return reader.getBinary().toStringUsingUTF8();
+    }
+
+    /** A whole number is written as an integer, since it is exact, unlike floating-point text of the same size. */
+    private static String formatDecimal(BigDecimal value) {
+        boolean isWhole = value.scale() > 0 && value.stripTrailingZeros().scale() <= 0;
+        return isWhole ? value.stripTrailingZeros().toPlainString() : value.toString();
     }
 
     private static BigDecimal readDecimal(SchemaElement leaf, ColumnReader reader) {

@@ -4,10 +4,10 @@ package io.trimfan.ingest.file;
  * How to interpret a feature file.
  *
  * @param idColumn the name of the column that holds entity IDs
- * @param decimalComma whether a CSV value such as {@code 1,234} has a decimal comma, even if no other value shows it
+ * @param decimalMark the decimal mark of CSV files; if it is unknown, each file's first rows may show it
  */
-public record ReadOptions(String idColumn, boolean decimalComma) {
-    public static final ReadOptions DEFAULT = new ReadOptions("id", false);
+public record ReadOptions(String idColumn, DecimalMark decimalMark) {
+    public static final ReadOptions DEFAULT = new ReadOptions("id", DecimalMark.UNKNOWN);
 
     public boolean isIdColumn(String name) {
         return ColumnResolver.normalizeName(name).equals(ColumnResolver.normalizeName(idColumn));

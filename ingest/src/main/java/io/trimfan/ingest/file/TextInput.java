@@ -2,12 +2,13 @@ package io.trimfan.ingest.file;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.io.CountingInputStream;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -17,15 +18,15 @@ import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 
-/** The characters of a text file or pipe. */
+/** The characters of a text file or pipe, which may be compressed. */
 record TextInput(BufferedReader reader, CountingInputStream fileStream, long fileSize) implements Closeable {
     private static final int BUFFER_SIZE = 1 << 16;
 
     static TextInput open(Path file) throws IOException {
         CountingInputStream fileStream = new CountingInputStream(new FileInputStream(file.toFile()));
         try {
-            InputStream content =
-                    file.toString().endsWith(".gz") ? new GZIPInputStream(fileStream, BUFFER_SIZE) : fileStream;
+            BufferedInputStream content = decompressStream(new BufferedInputStream(fileStream));
+            FileSignatures.checkSupported(FileSignatures.peekPrefix(content));
             BOMInputStream text = BOMInputStream.builder()
                     .setInputStream(content)
                     .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
@@ -35,10 +36,18 @@ record TextInput(BufferedReader reader, CountingInputStream fileStream, long fil
                     new BufferedReader(new InputStreamReader(text, charset), BUFFER_SIZE),
                     fileStream,
                     Files.size(file));
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             fileStream.close();
             throw e;
         }
+    }
+
+    private static BufferedInputStream decompressStream(BufferedInputStream stream) throws IOException {
+        String prefix = FileSignatures.peekPrefix(stream);
+        if (FileSignatures.isGzip(prefix)) {
+            return new BufferedInputStream(new GZIPInputStream(stream, BUFFER_SIZE));
+        }
+        return FileSignatures.isZstandard(prefix) ? new BufferedInputStream(new ZstdInputStream(stream)) : stream;
     }
 
     /** Reads {@code maxLength} characters, or fewer at the end of the file. */

@@ -1,0 +1,124 @@
+package io.trimfan.ingest;
+
+import static io.trimfan.ingest.TestLoad.AGE;
+import static io.trimfan.ingest.TestLoad.CTR;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trimfan.core.value.FeatureValue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DirectoryLoadTest {
+    private static final String ROW = "{\"id\":1,\"age\":1}";
+
+    @AutoClose
+    final TestLoad load = new TestLoad();
+
+    private final Path table = load.directory.resolve("table");
+
+    @ParameterizedTest
+    @CsvSource({
+        "day=9/b, day=10/a",
+        "_day=9/b, _day=10/a",
+        "year=2025/month=12/a, year=2026/month=1/a",
+        "date=2026-9-30/a, date=2026-10-1/a",
+        "offset=-10/a, offset=-9/a",
+        "version=1.25/a, version=1.5/a",
+        "time=9007199254740992/b, time=9007199254740993/a",
+        "date=__HIVE_DEFAULT_PARTITION__/a, date=2026-01-01/a",
+        "part-9, part-10",
+        "part-009, part-10",
+        "2026/9/a, 2026/10/a"
+    })
+    void laterFileWinsWithNumbersComparedByValue(String earlierName, String laterName) throws IOException {
+        load.writeText("table/" + earlierName, ROW);
+        load.writeText("table/" + laterName, "{\"id\":1,\"age\":2}");
+
+        assertThat(load.loadFile(table).writtenRowCount()).isEqualTo(2);
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "csv"})
+    void partitionDirectoriesSupplyFeatures(String format) throws Exception {
+        load.features = List.of(AGE, CTR);
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute(
+                    "COPY (FROM (VALUES (1, -3, 0.25), (2, 7, NULL)) t(id, Age, ctr_7d)) TO '%s' (FORMAT %s, PARTITION_BY (Age, ctr_7d))"
+                            .formatted(table, format));
+        }
+
+        assertThat(load.loadFile(table).error()).isNull();
+        assertThat(load.fetchValues(1))
+                .isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, -3), "ctr_7d", FeatureValue.ofDoubles(CTR, 0.25)));
+        assertThat(load.fetchValues(2))
+                .isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 7), "ctr_7d", FeatureValue.NULL));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"id\":1,\"age\":5}\n", "id,age\n1,5"})
+    void valueInFileTakesPrecedenceOverPartition(String text) throws IOException {
+        load.features = List.of(AGE, CTR);
+        Path file = load.writeText("table/sale=5%/age=1/ctr_7d=2%2E5e+1/rows", text);
+
+        assertThat(load.loadFile(file).ignoredColumns()).containsExactly("sale");
+        assertThat(load.fetchValues(1))
+                .isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 5), "ctr_7d", FeatureValue.ofDoubles(CTR, 25)));
+    }
+
+    @Test
+    void partitionValueThatDoesNotFitIsAnError() throws IOException {
+        load.writeText("table/age=300/rows", "{\"id\":1}");
+
+        assertThat(load.loadFile(table).error()).contains("age=300", "value 300 does not fit");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Delta Lake, day=1/part-0.parquet, _delta_log/00000000000000000000.json",
+        "Iceberg, data/day=1/00000-0.parquet, metadata/00001-5f2c.metadata.json",
+        "Iceberg, data/00000-0.parquet, metadata/v1.metadata.json",
+        "Hudi, 2026/01/a.parquet, .hoodie/hoodie.properties",
+        "Paimon, bucket-0/data-0.parquet, snapshot/snapshot-1 schema/schema-0",
+        "Lance, data/0.lance, _versions/1.manifest",
+        "Spark Structured Streaming, part-0.parquet, _spark_metadata/0",
+        "Hive ACID, delta_0000002_0000002_0000/000000_0, _orc_acid_version",
+        "Hive ACID, base_0000002/000000_0, _orc_acid_version",
+        "DuckLake, ducklake-0197a1c2-7b1e-7c3d-9f00-0123456789ab.parquet, _SUCCESS"
+    })
+    void tableWithLogIsRefusedByAnyPath(String format, String dataName, String logNames) throws IOException {
+        Path dataFile = load.writeText("lake/table/" + dataName, ROW);
+        for (String name : logNames.split(" ", -1)) {
+            load.writeText("lake/table/" + name, "");
+        }
+        Path link = Files.createSymbolicLink(load.directory.resolve("link"), dataFile);
+
+        for (Path path : List.of(load.directory.resolve("lake"), dataFile.getParent(), dataFile, link)) {
+            assertThatThrownBy(() -> load.loadFile(path)).hasMessageContainingAll(format, "export");
+        }
+        assertThat(load.fetchValues(1)).isNull();
+    }
+
+    @Test
+    void ordinaryDirectoriesWithSimilarNamesAreRead() throws IOException {
+        for (String name :
+                List.of("metadata/rows.json", "snapshot/snapshot-1", "base_20260101/rows", "delta_1_2/rows")) {
+            load.writeText("table/" + name, ROW);
+        }
+
+        assertThat(load.loadFile(table).writtenRowCount()).isEqualTo(4);
+    }
+}
