@@ -55,7 +55,7 @@ public final class ScoringEngine implements ScoringService {
         context = new EngineContext(
                 settings,
                 new ClusterView(clock),
-                new RowCache(store, settings.cacheBytes(), meterRegistry),
+                new RowCache(store, settings.cacheBytes() / 8 * 7, meterRegistry),
                 new AdmissionController(clock, frameCounters::getTotals),
                 new RootMetrics(meterRegistry));
         meterRegistry.gauge("trimfan.root.concurrency.limit", context.admission(), AdmissionController::getLimit);

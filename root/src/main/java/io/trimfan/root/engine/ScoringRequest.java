@@ -11,6 +11,7 @@ import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.engine.AdmissionController.RequestPermit;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowLookup;
+import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
@@ -79,8 +80,10 @@ final class ScoringRequest implements FanOut.Listener {
             startFanOut(FetchedRows.ofFailure(query.userId()), FetchedRows.ofFailure(query.candidateIds()), groups);
             return;
         }
-        RowLookup user = context.rowCache().lookUpRows(Scope.USER, new long[] {query.userId()}, groups, startNanos);
-        RowLookup candidates = context.rowCache().lookUpRows(Scope.CANDIDATE, query.candidateIds(), groups, startNanos);
+        RowLookup user = context.rowCache()
+                .lookUpRows(Scope.USER, new long[] {query.userId()}, groups, ValueDemand.ALWAYS, startNanos);
+        RowLookup candidates = context.rowCache()
+                .lookUpRows(Scope.CANDIDATE, query.candidateIds(), groups, ValueDemand.ALWAYS, startNanos);
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
         runWhenDone(
                 CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion()),

@@ -33,10 +33,14 @@ public final class RowCache {
     private static final long MIN_REFRESH_AGE_NANOS = SECONDS.toNanos(24);
     private static final long REFRESH_RANGE_NANOS = SECONDS.toNanos(4);
 
+    /** Users have a table of their own, because one user's row can be as large as 40 candidates'. */
+    private static final int USER_CAPACITY_DIVISOR = 8;
+
     private record Key(Scope scope, long id) {}
 
     private final RowSource source;
-    private final RowTable table;
+    private final RowTable userTable;
+    private final RowTable candidateTable;
     private final ConcurrentMap<Key, PendingRow> pendingRows = new ConcurrentHashMap<>();
     private final Counter hits;
     private final Counter misses;
@@ -44,27 +48,36 @@ public final class RowCache {
 
     public RowCache(RowSource source, long capacityBytes, MeterRegistry registry) {
         this.source = source;
-        table = new RowTable(capacityBytes);
+        userTable = new RowTable(capacityBytes / USER_CAPACITY_DIVISOR);
+        candidateTable = new RowTable(capacityBytes - capacityBytes / USER_CAPACITY_DIVISOR);
         hits = registry.counter("trimfan.root.cache.hits");
         misses = registry.counter("trimfan.root.cache.misses");
         fetchFailures = registry.counter("trimfan.root.fetch.failures");
     }
 
-    /** Takes what the cache has, and starts fetching the rest. */
-    public RowLookup lookUpRows(Scope scope, long[] ids, RequiredGroups groups, long nowNanos) {
+    /** Takes what the cache has, and starts fetching the rest. Only {@code demand} can admit a row without values. */
+    public RowLookup lookUpRows(Scope scope, long[] ids, RequiredGroups groups, ValueDemand demand, long nowNanos) {
         RowLookup lookup = new RowLookup(
                 ids, entry -> !isExpired(entry, nowNanos) && isSufficient(entry, scope, groups, nowNanos));
         Batch batch = new Batch(scope, groups, nowNanos);
-        @Nullable Entry[] entries = table.findEntries(scope, ids);
+        @Nullable Entry[] entries = getTable(scope).findEntries(ids, nowNanos);
+        Row completeRow = null;
         for (int index = 0; index < ids.length; index++) {
             Entry entry = entries[index];
-            if (entry == null || isExpired(entry, nowNanos)) {
+            if (entry == null || isExpired(entry, nowNanos) || lacksValues(ids[index], entry.row(), demand)) {
                 lookup.addMiss(index, batch.requestRow(ids[index]));
                 continue;
             }
             // A row that lacks a group still serves the other partitions if its refetch fails.
             lookup.setCachedRow(index, entry.row());
-            if (!isSufficient(entry, scope, groups, nowNanos)) {
+            // Most rows have the same shape, so the names of their groups are compared once.
+            Row row = entry.row();
+            boolean complete = row != null && completeRow != null && row.hasSameShape(completeRow);
+            if (!complete && row != null && groups.isSatisfiedBy(scope, row)) {
+                complete = true;
+                completeRow = row;
+            }
+            if (!complete && !isRecent(entry.fetchedNanos(), groups, nowNanos)) {
                 lookup.addMiss(index, batch.requestRow(ids[index]));
             } else if (nowNanos - entry.fetchedNanos() >= getRefreshAgeNanos(ids[index])) {
                 batch.requestRow(ids[index]);
@@ -77,12 +90,21 @@ public final class RowCache {
     }
 
     public void invalidateRows(Scope scope, long[] ids) {
+        RowTable table = getTable(scope);
         for (long id : ids) {
             synchronized (table) {
                 pendingRows.remove(new Key(scope, id));
-                table.removeEntry(scope, id);
+                table.removeEntry(id);
             }
         }
+    }
+
+    private RowTable getTable(Scope scope) {
+        return scope == Scope.USER ? userTable : candidateTable;
+    }
+
+    private static boolean lacksValues(long id, @Nullable Row row, ValueDemand demand) {
+        return row != null && !row.hasValues() && demand.needsValues(id, row.getRevision());
     }
 
     private static long getRefreshAgeNanos(long id) {
@@ -106,6 +128,7 @@ public final class RowCache {
     /** The rows that one lookup fetches itself. */
     private final class Batch {
         private final Scope scope;
+        private final RowTable table;
         private final RequiredGroups groups;
         private final long startNanos;
         private final List<Key> keys = new ArrayList<>();
@@ -114,6 +137,7 @@ public final class RowCache {
         Batch(Scope scope, RequiredGroups groups, long startNanos) {
             this.groups = groups;
             this.scope = scope;
+            table = getTable(scope);
             this.startNanos = startNanos;
             call = new PendingRow.Call(startNanos, new CompletableFuture<>(), new CompletableFuture<>());
         }
@@ -182,7 +206,7 @@ public final class RowCache {
             Key key = keys.get(index);
             // The removal fails if a write has invalidated the row since the fetch began.
             if (pendingRows.remove(key, new PendingRow(call, index)) && entry != null) {
-                table.putEntry(scope, key.id, entry);
+                table.putEntry(key.id, entry, startNanos);
             }
         }
     }

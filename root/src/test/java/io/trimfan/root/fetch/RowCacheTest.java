@@ -101,7 +101,8 @@ class RowCacheTest {
         lookUpRows(0, 1);
         completeFetches(7);
         RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), 0);
-        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1}, groups, RowCache.MAX_ABSENCE_AGE_NANOS);
+        RowLookup lookup = cache.lookUpRows(
+                Scope.CANDIDATE, new long[] {1}, groups, ValueDemand.ALWAYS, RowCache.MAX_ABSENCE_AGE_NANOS);
         fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
 
         FetchedRows fetched = lookup.collectRows();
@@ -138,7 +139,7 @@ class RowCacheTest {
     @Test
     void laggingRowDoesNotConfirmThatItLacksAGroup() {
         RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), -RowCache.MAX_AGE_NANOS);
-        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1}, groups, 0);
+        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1}, groups, ValueDemand.ALWAYS, 0);
         supplyFirstRowAsFallback(7, RowCache.MAX_ABSENCE_AGE_NANOS);
 
         assertThat(lookup.getCompletion()).isNotDone();
@@ -170,7 +171,8 @@ class RowCacheTest {
     void scopesDoNotShareRows() {
         lookUpRows(0, 1);
         completeFetches(7);
-        assertThat(cache.lookUpRows(Scope.USER, new long[] {1}, NO_GROUPS, 0).getCompletion())
+        assertThat(cache.lookUpRows(Scope.USER, new long[] {1}, NO_GROUPS, ValueDemand.ALWAYS, 0)
+                        .getCompletion())
                 .isNotDone();
     }
 
@@ -182,9 +184,44 @@ class RowCacheTest {
         assertThat(lookUpRows(0, ids).getMissCount()).isBetween(80_000, 99_000);
     }
 
+    @Test
+    void demandDecidesWhetherARowWithoutValuesIsAMiss() {
+        long[] ids = LongStream.range(0, 2000).toArray();
+        lookUpRows(0, ids);
+        fetches.getLast()
+                .result
+                .complete(Arrays.stream(ids)
+                        .mapToObj(id -> TestRows.createRow(id + 7, 1024))
+                        .toArray(Row[]::new));
+        List<Long> askedRevisions = new ArrayList<>();
+        ValueDemand demand = (id, revision) -> askedRevisions.add(revision) && id == 1;
+
+        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {0, 1, 1999, 5000}, NO_GROUPS, demand, 0);
+        assertThat(askedRevisions).containsExactly(7L, 8L);
+        assertThat(fetches.getLast().ids).containsExactly(1L, 5000L);
+        completeFetches(8);
+        assertThat(lookup.collectRows().rows()).extracting(Row::hasValues).containsExactly(false, true, true, true);
+        assertThat(lookup.collectRows().rows()[0].hasGroup("a")).isTrue();
+    }
+
+    @Test
+    void usersDoNotDisplaceCandidates() {
+        lookUpRows(0, 1);
+        completeFetches(7);
+        long[] userIds = LongStream.range(0, 10_000).toArray();
+        var _ = cache.lookUpRows(Scope.USER, userIds, NO_GROUPS, ValueDemand.ALWAYS, 0);
+        fetches.getLast()
+                .result
+                .complete(Arrays.stream(userIds)
+                        .mapToObj(id -> TestRows.createRow(id, 4096))
+                        .toArray(Row[]::new));
+
+        assertThat(lookUpRows(0, 1).getMissCount()).isZero();
+    }
+
     @CanIgnoreReturnValue
     private RowLookup lookUpRows(long nowNanos, long... ids) {
-        return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, nowNanos);
+        return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, ValueDemand.ALWAYS, nowNanos);
     }
 
     private RowFetch startFetch(Scope scope, long[] ids) {

@@ -1,98 +1,156 @@
 package io.trimfan.root.fetch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
-import io.trimfan.core.value.FeatureValue;
+import io.trimfan.root.fetch.RowTable.Entry;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class RowTableTest {
-    private static final List<GroupLayout> LAYOUTS = Stream.of("a", "b")
-            .map(name -> GroupLayout.of(new FeatureGroup(
-                    Scope.CANDIDATE,
-                    name,
-                    List.of(Feature.of(name, Scope.CANDIDATE, ValueType.INT64)
-                            .asList()
-                            .withGroup(name)))))
-            .toList();
+    private static final List<GroupLayout> LAYOUTS = List.of(TestRows.createLayout("a"), TestRows.createLayout("b"));
 
     @Property(tries = 20, seed = "1")
     void entryIsEitherEvictedOrTheLatest(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         RandomValues values = new RandomValues(seed, 0);
         RowTable table = new RowTable(64 << 10);
-        Map<List<Object>, RowTable.Entry> expectedEntries = new HashMap<>();
+        Map<Long, Entry> expectedEntries = new HashMap<>();
         int hitCount = 0;
         for (int step = 0; step < 20_000; step++) {
-            Scope scope = random.nextBoolean() ? Scope.USER : Scope.CANDIDATE;
-            long id = random.nextLong(1 << random.nextInt(1, 12)) << 40;
-            RowTable.Entry expected = expectedEntries.get(List.of(scope, id));
-            RowTable.Entry actual = table.findEntries(scope, new long[] {id})[0];
+            long nowNanos = MILLISECONDS.toNanos(10L * step);
+            long id = random.nextLong(1 << random.nextInt(1, 13)) << 40;
+            Entry actual = table.findEntries(new long[] {id}, nowNanos)[0];
             if (actual != null) {
                 hitCount++;
-                assertThat(describeEntry(actual)).isEqualTo(describeEntry(expected));
+                assertEquivalent(actual, expectedEntries.get(id));
             }
             if (random.nextInt(10) == 0) {
-                table.removeEntry(scope, id);
-                expectedEntries.remove(List.of(scope, id));
+                table.removeEntry(id);
+                expectedEntries.remove(id);
             } else if (actual == null || random.nextBoolean()) {
-                List<PackedGroup> groups = LAYOUTS.stream()
+                List<PackedGroup> groups = new ArrayList<>(LAYOUTS.stream()
                         .filter(_ -> random.nextBoolean())
                         .map(layout -> PackedGroup.of(layout, values.generateValues(layout.getFeatures())))
-                        .toList();
-                RowTable.Entry entry = new RowTable.Entry(groups.isEmpty() ? null : Row.of(step, groups), step);
-                table.putEntry(scope, id, entry);
-                expectedEntries.put(List.of(scope, id), entry);
+                        .toList());
+                Collections.shuffle(groups, random);
+                Entry entry = createEntry(groups.isEmpty() ? null : Row.of(step, groups), step);
+                table.putEntry(id, entry, nowNanos);
+                expectedEntries.put(id, entry);
             }
         }
         assertThat(hitCount).isBetween(8_000, 18_000);
     }
 
     @Test
-    void scanDoesNotDisplaceRowsThatWereUsedTwice() {
+    void scanDoesNotDisplaceRowsInUse() {
         RowTable table = new RowTable(1 << 20);
-        RowTable.Entry entry = new RowTable.Entry(
-                Row.of(
-                        1,
-                        List.of(PackedGroup.of(
-                                LAYOUTS.getFirst(),
-                                Map.of(
-                                        "a",
-                                        FeatureValue.ofLongs(
-                                                LAYOUTS.getFirst().getFeatures().getFirst(), new long[128]))))),
-                0);
+        Entry entry = createEntry(TestRows.createRow(1, 1024), 0);
         long[] hotIds = LongStream.range(0, 100).toArray();
-        LongStream.range(1_000, 3_000).forEach(id -> table.putEntry(Scope.CANDIDATE, id, entry));
-        Stream.of(hotIds, hotIds)
-                .flatMapToLong(Arrays::stream)
-                .forEach(id -> table.putEntry(Scope.CANDIDATE, id, entry));
-        LongStream.range(3_000, 100_000).forEach(id -> table.putEntry(Scope.CANDIDATE, id, entry));
-
-        assertThat(table.findEntries(Scope.CANDIDATE, hotIds)).doesNotContainNull();
+        for (long id = 0; id < 100_000; id++) {
+            long nowNanos = MILLISECONDS.toNanos(10 * id);
+            table.putEntry(id, entry, nowNanos);
+            if (id % 100 == 99) {
+                assertThat(table.findEntries(hotIds, nowNanos))
+                        .allMatch(found -> found.row().hasValues());
+            }
+        }
     }
 
-    private static List<Object> describeEntry(RowTable.Entry entry) {
-        return entry.row() == null
-                ? List.of(entry.fetchedNanos())
-                : List.of(
-                        entry.fetchedNanos(),
-                        entry.row().getRevision(),
-                        entry.row().toValues());
+    @Test
+    void revisionsOutlastValuesAndTheNewestRowsHaveBoth() {
+        // The main job's proportions: 1 million rows of 1.1 KB in 392 MB.
+        RowTable table = new RowTable(392 << 13);
+        long[] ids = LongStream.range(0, 1_000_000 >> 7).toArray();
+        Arrays.stream(ids).forEach(id -> table.putEntry(id, createEntry(TestRows.createRow(id, 1100), 0), 0));
+
+        Entry[] entries = table.findEntries(ids, 0);
+        assertThat(Arrays.stream(entries).filter(Objects::nonNull).count()).isGreaterThan(ids.length * 98L / 100);
+        assertThat(Arrays.stream(entries).limit(5000).filter(Objects::nonNull))
+                .noneMatch(entry -> entry.row().hasValues());
+        assertThat(Arrays.stream(entries).skip(6000).filter(Objects::nonNull))
+                .allMatch(entry -> entry.row().hasValues());
+    }
+
+    @Test
+    void readerNeverMixesTwoRevisions() {
+        RowTable table = new RowTable(16 << 10);
+        long[] ids = LongStream.range(0, 128).toArray();
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+            for (long revision = 0; revision < 200_000; revision++) {
+                Row row = TestRows.createRow(revision, (int) (revision % 97));
+                table.putEntry(revision % ids.length, createEntry(row, revision), MILLISECONDS.toNanos(revision));
+            }
+        });
+        do {
+            Entry[] entries = table.findEntries(ids, 0);
+            for (int id = 0; id < ids.length; id++) {
+                if (entries[id] != null) {
+                    long revision = entries[id].row().getRevision();
+                    assertThat(revision % ids.length).isEqualTo(id);
+                    assertEquivalent(
+                            entries[id], createEntry(TestRows.createRow(revision, (int) (revision % 97)), revision));
+                }
+            }
+        } while (!writer.isDone());
+        writer.join();
+    }
+
+    @Test
+    void rowsOfMoreShapesThanTheIndexCanNumberAreCached() {
+        RandomValues values = new RandomValues(1, 0);
+        List<PackedGroup> groups = IntStream.range(0, 17)
+                .mapToObj(index -> TestRows.createLayout("g" + index))
+                .map(layout -> PackedGroup.of(layout, values.generateValues(layout.getFeatures())))
+                .toList();
+        RowTable table = new RowTable(1 << 20);
+        for (int id = 1; id < RowIndex.MAX_SHAPE_INDEX + 100; id++) {
+            int mask = id;
+            Row row = Row.of(
+                    id,
+                    IntStream.range(0, 17)
+                            .filter(bit -> (mask >> bit & 1) != 0)
+                            .mapToObj(groups::get)
+                            .toList());
+            table.putEntry(id, createEntry(row, id), 0);
+            if (id > RowIndex.MAX_SHAPE_INDEX - 100) {
+                assertEquivalent(table.findEntries(new long[] {id}, 0)[0], createEntry(row, id));
+            }
+        }
+    }
+
+    private static Entry createEntry(Row row, long nanos) {
+        return new Entry(row, nanos);
+    }
+
+    private static void assertEquivalent(Entry actual, Entry expected) {
+        assertThat(actual.fetchedNanos()).isEqualTo(expected.fetchedNanos());
+        if (expected.row() == null) {
+            assertThat(actual.row()).isNull();
+            return;
+        }
+        assertThat(actual.row().getRevision()).isEqualTo(expected.row().getRevision());
+        assertThat(actual.row().getByteSize()).isEqualTo(expected.row().getByteSize());
+        assertThat(actual.row().getLayouts())
+                .containsExactlyInAnyOrderElementsOf(expected.row().getLayouts());
+        if (actual.row().hasValues()) {
+            assertThat(actual.row().toValues()).isEqualTo(expected.row().toValues());
+        }
     }
 }
