@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Drafts feature definitions from every row of some files. */
 public final class CatalogInferrer {
@@ -44,8 +45,9 @@ public final class CatalogInferrer {
         for (ColumnProfile column : profiler.columns) {
             try {
                 features.add(column.toFeature(scope, group, profiler.rowCount));
-                if (column.isTypeUnknown()) {
-                    notes.add("column '%s' has no values, so check its type".formatted(column.getName()));
+                String doubt = column.findTypeDoubt();
+                if (doubt != null) {
+                    notes.add("column '%s' %s".formatted(column.getName(), doubt));
                 }
             } catch (TrimfanException e) {
                 notes.add("column '%s' is omitted: %s".formatted(column.getName(), e.getMessage()));
@@ -60,6 +62,7 @@ public final class CatalogInferrer {
     /** Gives each column a slot when it first appears. */
     private static final class Profiler implements ColumnResolver, RowSink {
         private static final int MAX_COLUMN_COUNT = 100_000;
+        private static final Pattern ZERO_PADDED_INTEGER = Pattern.compile("0\\d+");
 
         private final ReadOptions options;
         private final Map<String, Integer> slotsByName = new HashMap<>();
@@ -123,6 +126,11 @@ public final class CatalogInferrer {
         }
 
         @Override
+        public boolean isString(int slot) {
+            return false;
+        }
+
+        @Override
         public void rejectColumnType(int slot, String typeName) {
             columns.get(slot).reportProblem("it has type " + typeName);
         }
@@ -156,6 +164,17 @@ public final class CatalogInferrer {
             if (!text.equalsIgnoreCase("NaN")) {
                 columns.get(slot).countScalar();
                 columns.get(slot).observeText(text);
+            }
+        }
+
+        @Override
+        public void setString(int slot, String text) {
+            // An integer would lose the leading zeros of a postal code.
+            if (ZERO_PADDED_INTEGER.matcher(text).matches()) {
+                columns.get(slot).countScalar();
+                columns.get(slot).observeString(text);
+            } else {
+                setText(slot, text);
             }
         }
 

@@ -22,6 +22,9 @@ final class ChunkPacker implements RowSink {
 
     record PackedChunk(List<EntityWrite> writes, List<InvalidRow> invalidRows) {}
 
+    /** What a decoder substitutes for malformed input. */
+    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
     private final List<String> slotNames;
     private final List<GroupWriter> writers;
     private final GroupWriter[] writerBySlot;
@@ -86,8 +89,25 @@ final class ChunkPacker implements RowSink {
     public void setText(int slot, String text) {
         if (slot == ID_SLOT) {
             setLong(slot, ValueJson.parseEntityId(text, slotNames.get(ID_SLOT)));
-        } else {
+        } else if (!getFeature(slot).isString()) {
             claimFeature(slot, "text").setText(featureIndexBySlot[slot], text);
+        } else if (text.equals("NaN")) {
+            setNull(slot); // Python writes a missing value of any pandas column as a bare NaN.
+        } else {
+            throw invalidArgument("feature '%s' has value %.100s, expected a string", slotNames.get(slot), text);
+        }
+    }
+
+    @Override
+    public void setString(int slot, String text) {
+        if (slot == ID_SLOT || !getFeature(slot).isString()) {
+            setText(slot, text);
+        } else if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            throw invalidArgument(
+                    "feature '%s' has value '%.100s' with U+FFFD or undecodable bytes; save the file as UTF-8",
+                    slotNames.get(slot), text);
+        } else {
+            claimFeature(slot, "a string").setText(featureIndexBySlot[slot], text);
         }
     }
 
@@ -105,7 +125,7 @@ final class ChunkPacker implements RowSink {
     public void setTexts(int slot, String[] texts) {
         GroupWriter writer = claimFeature(slot, "an array");
         Feature feature = getFeature(slot);
-        if (feature.isScalar()) {
+        if (feature.isScalar() || feature.isString()) {
             throw invalidArgument("feature '%s' has an array value, expected a scalar", feature.name());
         }
         writer.setValue(featureIndexBySlot[slot], FeatureValue.parse(feature, texts));

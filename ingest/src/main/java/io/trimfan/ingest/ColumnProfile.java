@@ -1,6 +1,8 @@
 package io.trimfan.ingest;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
@@ -23,6 +25,7 @@ final class ColumnProfile {
 
     private static final long MAX_FLOAT64_INTEGER = 1L << 53;
     private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
+    private static final Pattern DATE_PREFIX = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
     private final String name;
 
@@ -33,6 +36,9 @@ final class ColumnProfile {
     private boolean isTypeDeclared;
     private long maxIntegerMagnitude;
     private long scalarCount;
+    private @Nullable String oversizedInteger;
+    private @Nullable String firstString;
+    private boolean hasOnlyDates = true;
     private @Nullable String problem;
 
     ColumnProfile(String name) {
@@ -88,9 +94,17 @@ final class ColumnProfile {
             Double real = CharMatcher.anyOf("dDfFxX").matchesAnyOf(text) ? null : Doubles.tryParse(text);
             if (real != null) {
                 observeDouble(real);
-            } else if (problem == null) {
-                reportProblem("value '%.100s' is not a number".formatted(text));
+            } else {
+                observeString(text);
             }
+        }
+    }
+
+    void observeString(String text) {
+        firstString = requireNonNullElse(firstString, text);
+        hasOnlyDates &= DATE_PREFIX.matcher(text).lookingAt();
+        if (text.getBytes(UTF_8).length > Feature.MAX_STRING_SIZE) {
+            reportProblem("it has a string of more than %d UTF-8 bytes".formatted(Feature.MAX_STRING_SIZE));
         }
     }
 
@@ -98,8 +112,8 @@ final class ColumnProfile {
         Long integer = Longs.tryParse(text.startsWith("+") ? text.substring(1) : text);
         if (integer != null) {
             observeLong(integer);
-        } else if (problem == null) {
-            reportProblem("integer %.100s exceeds int64, and float64 would round it".formatted(text));
+        } else {
+            oversizedInteger = text;
         }
     }
 
@@ -109,8 +123,15 @@ final class ColumnProfile {
         }
     }
 
-    boolean isTypeUnknown() {
-        return types.isEmpty();
+    /** Returns why the user should check the drafted type, or null. */
+    @Nullable
+    String findTypeDoubt() {
+        if (firstString == null) {
+            return types.isEmpty() ? "has no values, so check its type" : null;
+        }
+        return types.isEmpty()
+                ? null
+                : "has numbers, but is a string because of the value '%.100s'".formatted(firstString);
     }
 
     /** Returns a feature that holds every observed value, or throws the reason why there is none. */
@@ -124,7 +145,7 @@ final class ColumnProfile {
         }
         ValueType type = selectType();
         boolean isList = isArray && (arrayLengths.getMin() != arrayLengths.getMax() || arrayLengths.getMax() == 0);
-        if (isList && type.isFloatingPoint() && !isTypeUnknown()) {
+        if (isList && type.isFloatingPoint() && !types.isEmpty()) {
             throw invalidArgument(
                     "its arrays have %d to %d elements, and only arrays of integers may vary in length",
                     arrayLengths.getMin(), arrayLengths.getMax());
@@ -135,6 +156,18 @@ final class ColumnProfile {
     }
 
     private ValueType selectType() {
+        if (firstString != null) {
+            if (arrayLengths.getCount() > 0) {
+                throw invalidArgument("array element '%.100s' is not a number", firstString);
+            }
+            if (hasOnlyDates) {
+                throw invalidArgument("it has dates, such as '%.100s'", firstString);
+            }
+            return ValueType.STRING;
+        }
+        if (oversizedInteger != null) {
+            throw invalidArgument("integer %.100s exceeds int64, and float64 would round it", oversizedInteger);
+        }
         if (types.size() <= 1) {
             return types.stream().findFirst().orElse(ValueType.FLOAT32);
         }

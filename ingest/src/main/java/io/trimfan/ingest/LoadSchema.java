@@ -133,8 +133,14 @@ final class LoadSchema implements ColumnResolver {
     }
 
     @Override
+    public boolean isString(int slot) {
+        Feature feature = slot > ID_SLOT ? catalog.findFeature(slotNames.get(slot)) : null;
+        return feature != null && feature.isString();
+    }
+
+    @Override
     public void rejectColumnType(int slot, String typeName) {
         throw invalidArgument(
-                "'%s' has type %s, expected a number or an array of numbers", slotNames.get(slot), typeName);
+                "'%s' has type %s, expected a number, a string or an array of numbers", slotNames.get(slot), typeName);
     }
 }

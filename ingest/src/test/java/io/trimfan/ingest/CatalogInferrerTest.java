@@ -56,11 +56,9 @@ class CatalogInferrerTest {
                         EMBEDDING,
                         Feature.of("video", CANDIDATE, ValueType.BOOL),
                         Feature.of("author", CANDIDATE, ValueType.INT64),
-                        Feature.of("time", CANDIDATE, ValueType.FLOAT64));
-        assertThat(draft.notes())
-                .containsExactly(
-                        "column 'title' is omitted: value 'a' is not a number",
-                        "column 'place' is omitted: it has type JSON object");
+                        Feature.of("time", CANDIDATE, ValueType.FLOAT64),
+                        Feature.of("title", CANDIDATE, ValueType.STRING).asNullable());
+        assertThat(draft.notes()).containsExactly("column 'place' is omitted: it has type JSON object");
     }
 
     @Test

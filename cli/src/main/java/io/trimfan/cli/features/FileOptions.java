@@ -1,6 +1,7 @@
 package io.trimfan.cli.features;
 
 import io.trimfan.core.TrimfanException;
+import io.trimfan.ingest.file.CsvStrings;
 import io.trimfan.ingest.file.DecimalMark;
 import io.trimfan.ingest.file.ReadOptions;
 import java.nio.file.Path;
@@ -28,6 +29,13 @@ final class FileOptions {
     @Option(names = "--decimal-point", description = "Read a CSV value such as 25.000 as 25.")
     private boolean decimalPoint;
 
+    @Option(
+            names = "--csv-strings",
+            paramLabel = "literal|normalized",
+            description =
+                    "Store a CSV string such as ' art' or NA as written, or trim it and read NA as null. Default: refuse it.")
+    private CsvStrings csvStrings = CsvStrings.UNKNOWN;
+
     List<Path> getPaths() {
         return paths;
     }
@@ -37,8 +45,8 @@ final class FileOptions {
             throw TrimfanException.invalidArgument("--decimal-comma and --decimal-point exclude each other");
         }
         if (decimalComma) {
-            return new ReadOptions(idColumn, DecimalMark.COMMA);
+            return new ReadOptions(idColumn, DecimalMark.COMMA, csvStrings);
         }
-        return new ReadOptions(idColumn, decimalPoint ? DecimalMark.POINT : DecimalMark.UNKNOWN);
+        return new ReadOptions(idColumn, decimalPoint ? DecimalMark.POINT : DecimalMark.UNKNOWN, csvStrings);
     }
 }

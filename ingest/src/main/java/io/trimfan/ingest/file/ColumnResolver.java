@@ -19,6 +19,9 @@ public interface ColumnResolver {
     /** Returns the slot of a column that is ignored unless it is a feature, such as a partition of JSON Lines files. */
     int resolveOptionalColumn(String name);
 
+    /** Whether the slot is known to be a string feature, which a format without types cannot show. */
+    boolean isString(int slot);
+
     /** Reports a column whose type no feature can have. If this returns, the reader skips the column's values. */
     void rejectColumnType(int slot, String typeName);
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -24,8 +25,7 @@ final class CsvReader implements FeatureFileReader {
     private static final int HEADER_SEARCH_LENGTH = 1 << 22;
     private static final int HEADER_SEARCH_LINES = 30;
     private static final int CHUNK_LENGTH = 1 << 18;
-    private static final Set<String> NULL_TEXTS =
-            Set.of("", "null", "NULL", "None", "NA", "N/A", "n/a", "#N/A", "<NA>", "\\N");
+    static final Set<String> NULL_TEXTS = Set.of("", "null", "NULL", "None", "NA", "N/A", "n/a", "#N/A", "<NA>", "\\N");
 
     private static final Splitter COMMA_SPLITTER = Splitter.on(',').trimResults();
     private static final Splitter WHITESPACE_SPLITTER =
@@ -38,6 +38,8 @@ final class CsvReader implements FeatureFileReader {
     private final CsvTokenizer tokenizer;
     private final List<String> names;
     private final int[] slots;
+    private final BitSet stringColumns = new BitSet();
+    private final CsvStrings csvStrings;
     private final DecimalMark decimalMark;
     private List<CsvRecord> firstRecords;
 
@@ -47,7 +49,12 @@ final class CsvReader implements FeatureFileReader {
         Header header = findHeader(input.peekText(HEADER_SEARCH_LENGTH), options);
         names = header.names();
         slots = resolver.resolveHeader(names);
-        tokenizer = new CsvTokenizer(input.reader(), header.separator());
+        IntStream.range(0, slots.length)
+                .filter(index -> resolver.isString(slots[index]))
+                .forEach(stringColumns::set);
+        csvStrings = options.csvStrings();
+        tokenizer = new CsvTokenizer(
+                input.reader(), header.separator(), csvStrings == CsvStrings.NORMALIZED ? new BitSet() : stringColumns);
         CsvRecord skipped;
         do {
             skipped = tokenizer.readRecord();
@@ -55,7 +62,7 @@ final class CsvReader implements FeatureFileReader {
         firstRecords = readRecords(tokenizer);
         decimalMark = options.decimalMark() == DecimalMark.UNKNOWN
                 ? DecimalMark.detectMark(
-                        firstRecords.stream().flatMap(this::selectReadFields).toList(), header.separator())
+                        firstRecords.stream().flatMap(this::selectNumericFields).toList(), header.separator())
                 : options.decimalMark();
     }
 
@@ -85,9 +92,9 @@ final class CsvReader implements FeatureFileReader {
                         options.idColumn(), HEADER_SEARCH_LINES));
     }
 
-    private Stream<String> selectReadFields(CsvRecord record) {
+    private Stream<String> selectNumericFields(CsvRecord record) {
         return IntStream.range(0, Math.min(slots.length, record.fields().size()))
-                .filter(index -> slots[index] != ColumnResolver.IGNORED)
+                .filter(index -> slots[index] != ColumnResolver.IGNORED && !stringColumns.get(index))
                 .mapToObj(record.fields()::get);
     }
 
@@ -140,7 +147,14 @@ final class CsvReader implements FeatureFileReader {
     }
 
     private void decodeField(String text, int index, RowSink sink) {
-        if (NULL_TEXTS.contains(text)) {
+        if (stringColumns.get(index)) {
+            String value = csvStrings.decodeField(text, sink.isNullable(slots[index]), names.get(index));
+            if (value == null) {
+                sink.setNull(slots[index]);
+            } else {
+                sink.setString(slots[index], value);
+            }
+        } else if (NULL_TEXTS.contains(text)) {
             sink.setNull(slots[index]);
         } else if ((text.startsWith("[") && text.endsWith("]")) || (text.startsWith("{") && text.endsWith("}"))) {
             // JSON writes [1, 2], NumPy [1 2] and PostgreSQL {1,2}.

@@ -11,22 +11,32 @@ import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Splits RFC 4180 text into records of trimmed fields, skipping records whose fields are all empty. */
+/** Splits RFC 4180 text into records of fields, skipping records whose fields are all blank. */
 final class CsvTokenizer {
     private static final int MAX_FIELD_COUNT = 1 << 20;
-    private static final CsvFactory FACTORY =
-            CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
 
     /** A record that starts on line {@code lineNumber}, and whose fields have {@code textLength} characters in all. */
     record CsvRecord(long lineNumber, List<String> fields, long textLength) {}
 
     private final CsvParser parser;
+    private final BitSet untrimmedColumns;
 
+    /** Trims every field. */
     CsvTokenizer(Reader reader, char separator) throws IOException {
-        parser = FACTORY.createParser(reader);
+        this(reader, separator, new BitSet());
+    }
+
+    CsvTokenizer(Reader reader, char separator, BitSet untrimmedColumns) throws IOException {
+        this.untrimmedColumns = untrimmedColumns;
+        // TRIM_SPACES also lets spaces precede an opening quote, and Jackson cannot apply it to only some columns.
+        parser = CsvFactory.builder()
+                .configure(CsvParser.Feature.TRIM_SPACES, untrimmedColumns.isEmpty())
+                .build()
+                .createParser(reader);
         parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
     }
 
@@ -39,14 +49,17 @@ final class CsvTokenizer {
                 lineNumber = Integer.toUnsignedLong(parser.currentLocation().getLineNr());
                 List<String> fields = new ArrayList<>();
                 long textLength = 0;
+                boolean isBlank = true;
                 while (parser.nextToken() == JsonToken.VALUE_STRING) {
                     if (fields.size() == MAX_FIELD_COUNT) {
                         throw invalidArgument("line %d has more than %d columns", lineNumber, MAX_FIELD_COUNT);
                     }
-                    fields.add(CharMatcher.whitespace().trimFrom(parser.getText()));
+                    String trimmed = CharMatcher.whitespace().trimFrom(parser.getText());
+                    fields.add(untrimmedColumns.get(fields.size()) ? parser.getText() : trimmed);
                     textLength += fields.getLast().length();
+                    isBlank &= trimmed.isEmpty();
                 }
-                if (textLength > 0) {
+                if (!isBlank) {
                     return new CsvRecord(lineNumber, fields, textLength);
                 }
             }

@@ -114,6 +114,7 @@ final class JsonLinesReader implements FeatureFileReader {
     private void decodeValue(JsonParser parser, int slot, RowSink sink) throws IOException {
         switch (parser.currentToken()) {
             case VALUE_NULL -> sink.setNull(slot);
+            case VALUE_STRING -> sink.setString(slot, parser.getText());
             case START_ARRAY -> sink.setTexts(slot, readElements(parser));
             case START_OBJECT -> {
                 resolver.rejectColumnType(slot, "JSON object");

@@ -81,11 +81,14 @@ sealed interface ParquetElements {
         }
     }
 
+    /** Strings, or numbers that only decimal text holds exactly. */
     final class Texts implements ParquetElements {
         private final Function<ColumnReader, String> decoder;
         private final List<String> values = new ArrayList<>();
+        private final boolean areStrings;
 
-        Texts(Function<ColumnReader, String> decoder) {
+        Texts(Function<ColumnReader, String> decoder, boolean areStrings) {
+            this.areStrings = areStrings;
             this.decoder = decoder;
         }
 
@@ -96,7 +99,11 @@ sealed interface ParquetElements {
 
         @Override
         public void writeScalar(int index, RowSink sink, int slot) {
-            sink.setText(slot, values.get(index));
+            if (areStrings) {
+                sink.setString(slot, values.get(index));
+            } else {
+                sink.setText(slot, values.get(index));
+            }
         }
 
         @Override

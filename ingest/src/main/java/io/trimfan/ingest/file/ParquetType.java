@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("NullAway") // Thrift marks even required fields nullable. A file that lacks one is reported corrupt.
 record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elementsFactory) {
-    /** Returns null for a type that is not a number. That includes dates and times, whose unit a model must know. */
+    /** Returns null for a type that is neither a number nor a string. That includes dates and times, whose unit a model must know. */
     static @Nullable ParquetType findType(SchemaElement leaf) {
         // Writers set the older "converted" annotation too wherever it can express the logical type.
         if (leaf.isSetConverted_type()) {
@@ -33,13 +33,13 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
                     reader -> Float.float16ToFloat(reader.getBinary().get2BytesLittleEndian()));
         }
         boolean isAlwaysNull = leaf.getLogicalType().isSetUNKNOWN();
-        return isAlwaysNull ? ofTexts(null, ParquetType::readString) : null;
+        return isAlwaysNull ? ofStrings() : null;
     }
 
     private static @Nullable ParquetType findConvertedType(SchemaElement leaf) {
         return switch (leaf.getConverted_type()) {
             case INT_8 -> ofIntegers(ValueType.INT8, ColumnReader::getInteger);
-            case INT_16, INT_32, INT_64, UINT_8, UINT_16, UTF8 -> findPhysicalType(leaf);
+            case INT_16, INT_32, INT_64, UINT_8, UINT_16, UTF8, ENUM -> findPhysicalType(leaf);
             case UINT_32 -> ofIntegers(ValueType.INT64, reader -> Integer.toUnsignedLong(reader.getInteger()));
             case UINT_64 -> ofTexts(ValueType.INT64, reader -> Long.toUnsignedString(reader.getLong()));
             case DECIMAL ->
@@ -57,7 +57,7 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
             case INT64 -> ofIntegers(ValueType.INT64, ColumnReader::getLong);
             case FLOAT -> ofReals(ValueType.FLOAT32, ColumnReader::getFloat);
             case DOUBLE -> ofReals(ValueType.FLOAT64, ColumnReader::getDouble);
-            case BYTE_ARRAY -> ofTexts(null, ParquetType::readString);
+            case BYTE_ARRAY -> ofStrings();
             case INT96, FIXED_LEN_BYTE_ARRAY -> null;
         };
     }
@@ -70,12 +70,15 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
         return new ParquetType(valueType, () -> new ParquetElements.Reals(decoder));
     }
 
-    private static ParquetType ofTexts(@Nullable ValueType valueType, Function<ColumnReader, String> decoder) {
-        return new ParquetType(valueType, () -> new ParquetElements.Texts(decoder));
+    private static ParquetType ofTexts(ValueType valueType, Function<ColumnReader, String> decoder) {
+        return new ParquetType(valueType, () -> new ParquetElements.Texts(decoder, /* areStrings= */ false));
     }
 
-    private static String readString(ColumnReader reader) {
-        return reader.getBinary().toStringUsingUTF8();
+    private static ParquetType ofStrings() {
+        return new ParquetType(
+                null,
+                () -> new ParquetElements.Texts(
+                        reader -> reader.getBinary().toStringUsingUTF8(), /* areStrings= */ true));
     }
 
     /** A whole number is written as an integer, since it is exact, unlike floating-point text of the same size. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds the columns that a file's partition directories name. A value in the file itself takes precedence. */
 final class PartitionColumns implements ColumnResolver {
-    private record Column(int slot, @Nullable String text) {}
+    private record Column(int slot, @Nullable String text, boolean isString) {}
 
     private final ColumnResolver resolver;
     private final Map<String, PartitionValue> unresolvedValues = new LinkedHashMap<>();
@@ -57,13 +57,18 @@ final class PartitionColumns implements ColumnResolver {
     }
 
     @Override
+    public boolean isString(int slot) {
+        return resolver.isString(slot);
+    }
+
+    @Override
     public void rejectColumnType(int slot, String typeName) {
         resolver.rejectColumnType(slot, typeName);
     }
 
     private void addColumn(int slot, PartitionValue value) {
         if (slot != IGNORED) {
-            columns.add(new Column(slot, value.text()));
+            columns.add(new Column(slot, value.text(), isString(slot)));
         }
     }
 
@@ -124,6 +129,11 @@ final class PartitionColumns implements ColumnResolver {
         }
 
         @Override
+        public void setString(int slot, String text) {
+            sink.setString(markAssigned(slot), text);
+        }
+
+        @Override
         public void setLongs(int slot, long[] values) {
             sink.setLongs(markAssigned(slot), values);
         }
@@ -151,6 +161,8 @@ final class PartitionColumns implements ColumnResolver {
                 }
                 if (column.text() == null) {
                     sink.setNull(column.slot());
+                } else if (column.isString()) {
+                    sink.setString(column.slot(), column.text());
                 } else {
                     sink.setText(column.slot(), column.text());
                 }

@@ -14,7 +14,11 @@ public interface RowSink {
 
     void setDouble(int slot, double value);
 
+    /** Receives a number or boolean in text form, or a field of a format without types. */
     void setText(int slot, String text);
+
+    /** Receives a value that the file or the catalog declares a string. A numeric feature parses it. */
+    void setString(int slot, String text);
 
     void setLongs(int slot, long[] values);
 
