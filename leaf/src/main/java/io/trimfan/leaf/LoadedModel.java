@@ -32,7 +32,7 @@ public final class LoadedModel {
     /** Imports {@code artifact}, and derives its signature again rather than trusting the published one. */
     static LoadedModel importArtifact(ModelArtifact artifact) {
         Model model = ModelImporter.importModel(
-                artifact.content(), Catalog.of(artifact.signature().getFeatures()));
+                artifact.content(), Catalog.of(artifact.signature().getFeatures()), artifact.importOptions());
         if (!model.getSignature().equals(artifact.signature())) {
             throw new TrimfanException(
                     Code.DATA_LOSS,

@@ -34,7 +34,7 @@ class ModelFixtureTest {
                 .map(Feature::name)
                 .containsExactlyInAnyOrderElementsOf(fixture.readExpectedFeatureNames());
         Catalog signatureCatalog = Catalog.of(model.getSignature().getFeatures());
-        assertThat(ModelImporter.importModel(fixture.readArtifact(), signatureCatalog))
+        assertThat(ModelImporter.importModel(fixture.readArtifact(), signatureCatalog, fixture.readOptions()))
                 .isEqualTo(model);
     }
 

@@ -6,7 +6,9 @@ import io.trimfan.cli.rollout.PreflightOptions;
 import io.trimfan.cli.rollout.ReasonOption;
 import io.trimfan.cli.rollout.WaitOption;
 import io.trimfan.core.deployment.ModelVersion;
+import io.trimfan.core.deployment.Topology;
 import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.TopologyAdmin;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -29,7 +31,8 @@ final class DeployCommand implements Runnable {
             names = "--partitions",
             split = ",",
             paramLabel = "PARTITION",
-            description = "Partitions to add to the model's. It replaces any model that they serve.")
+            description = "Partitions to add to the model's. It replaces any model that they serve, and"
+                    + " needs --force to take a model's last partition.")
     private List<String> partitions = new ArrayList<>();
 
     @Mixin
@@ -50,12 +53,28 @@ final class DeployCommand implements Runnable {
     @Override
     public void run() {
         try (RegistryClient client = cluster.connectRegistry()) {
+            Topology previous = new TopologyAdmin(client).getTopology();
             var change = preflight.applyChange(
                     cluster.readClusterFile(),
                     client,
                     new ModelVersion(model, version),
-                    admin -> admin.deployModel(model, version, partitions, reason.createRequest()));
-            wait.reportChange(client, change, output);
+                    admin -> admin.deployModel(
+                            model, version, partitions, preflight.isForced(), reason.createRequest()));
+            wait.reportChange(client, change.addWarnings(describeReplacedModels(previous)), output);
         }
+    }
+
+    private List<String> describeReplacedModels(Topology previous) {
+        return previous.modelByPartition().entrySet().stream()
+                .filter(entry ->
+                        partitions.contains(entry.getKey()) && !entry.getValue().equals(model))
+                .map(entry -> "partition %s stops serving model '%s'%s"
+                        .formatted(
+                                entry.getKey(),
+                                entry.getValue(),
+                                partitions.containsAll(previous.findPartitions(entry.getValue()))
+                                        ? ", which is undeployed as a result"
+                                        : ""))
+                .toList();
     }
 }

@@ -5,6 +5,7 @@ import io.trimfan.cli.OutputOption;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.registry.RegistryClient;
 import java.io.IOException;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "download", description = "Write a version's file exactly as it was published.")
 final class DownloadCommand implements Callable<Integer> {
-    private record Result(String file, int size, SignatureId signatureId) {}
+    private record Result(String file, int size, SignatureId signatureId, ImportOptions options) {}
 
     @Parameters(index = "0", paramLabel = "NAME", description = "The name of the model.")
     private String model;
@@ -48,8 +49,17 @@ final class DownloadCommand implements Callable<Integer> {
             Result result = new Result(
                     file.toString(),
                     artifact.content().length,
-                    artifact.signature().getId());
-            output.printResult(result, () -> output.printLine("Wrote %d bytes to %s.", result.size(), file));
+                    artifact.signature().getId(),
+                    artifact.importOptions());
+            output.printResult(
+                    result,
+                    () -> output.printLine(
+                            "Wrote %d bytes to %s.%s",
+                            result.size(),
+                            file,
+                            result.options().equals(ImportOptions.DEFAULT)
+                                    ? ""
+                                    : " Score it with %s.".formatted(result.options())));
         }
         return ExitCode.OK;
     }

@@ -6,8 +6,9 @@ import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.model.Model;
 import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.importer.Ambiguity;
 import io.trimfan.model.importer.ModelFormat;
-import io.trimfan.model.importer.ModelImporter;
+import io.trimfan.model.offline.ModelResolver;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.TreeInput;
 import io.trimfan.model.tree.TreeNode;
@@ -30,7 +31,8 @@ final class InspectCommand implements Callable<Integer> {
             List<String> features,
             ModelFormat format,
             String link,
-            @Nullable TreeSummary trees) {}
+            @Nullable TreeSummary trees,
+            List<String> ambiguities) {}
 
     /** A feature in {@code categoryValues} must hold the training data's categories, one in {@code categoryCodes} the numbers that the library trained on. */
     private record TreeSummary(
@@ -45,14 +47,16 @@ final class InspectCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         byte[] artifact = files.readArtifact();
-        Model model = ModelImporter.importModel(artifact, files.readCatalog());
+        ModelResolver resolver = new ModelResolver(artifact, files.readCatalog(), files.getImportOptions());
+        Model model = resolver.importTentatively();
         List<Feature> features = model.getSignature().getFeatures();
         Summary summary = new Summary(
                 model.getSignature().getId(),
                 features.stream().map(Feature::name).toList(),
                 ModelFormat.detectFormat(artifact),
                 model.link().function().toString(),
-                model instanceof TreeEnsemble ensemble ? summarizeTrees(ensemble) : null);
+                model instanceof TreeEnsemble ensemble ? summarizeTrees(ensemble) : null,
+                resolver.getAmbiguities().stream().map(Ambiguity::toString).toList());
         output.printResult(summary, () -> printSummary(summary, features));
         return ExitCode.OK;
     }
@@ -103,6 +107,7 @@ final class InspectCommand implements Callable<Integer> {
             trees.categoryCodes()
                     .forEach(name -> output.printLine("Category:   %s (store the code used in training)", name));
         }
+        summary.ambiguities().forEach(ambiguity -> output.printLine("Ambiguous:  %s", ambiguity));
         output.printLine(
                 "Signature:  %s (%d features)%n",
                 summary.signatureId(), summary.features().size());

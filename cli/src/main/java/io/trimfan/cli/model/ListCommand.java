@@ -6,10 +6,13 @@ import io.trimfan.cli.OutputOption;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.ImportOptions;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.storage.ModelManifest;
+import io.trimfan.registry.storage.VerificationRecord;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -25,6 +28,9 @@ final class ListCommand implements Runnable {
             String model,
             String version,
             String state,
+            String verification,
+            int verifiedRowCount,
+            ImportOptions options,
             SignatureId signatureId,
             int featureCount,
             int size,
@@ -46,30 +52,58 @@ final class ListCommand implements Runnable {
         try (RegistryClient client = cluster.connectRegistry()) {
             Map<String, Deployment> deployments =
                     Maps.uniqueIndex(new RolloutAdmin(client).listDeployments(), Deployment::model);
-            List<Version> versions = new ModelAdmin(client)
-                    .listVersions().stream()
-                            .filter(manifest -> model == null || model.equals(manifest.model()))
-                            .map(manifest -> describeVersion(manifest, deployments.get(manifest.model())))
-                            .toList();
+            ModelAdmin admin = new ModelAdmin(client);
+            List<ModelManifest> manifests = admin.listVersions().stream()
+                    .filter(manifest -> model == null || model.equals(manifest.model()))
+                    .toList();
+            Map<ModelVersion, VerificationRecord> verifications = Maps.uniqueIndex(
+                    admin.findVerifications(manifests), record -> new ModelVersion(record.model(), record.version()));
+            List<Version> versions = manifests.stream()
+                    .map(manifest -> describeVersion(
+                            manifest,
+                            deployments.get(manifest.model()),
+                            verifications.get(new ModelVersion(manifest.model(), manifest.version()))))
+                    .toList();
             output.printResult(
                     Map.of("versions", versions),
                     () -> output.printTable(
-                            List.of("MODEL", "VERSION", "STATE", "SIGNATURE", "FEATURES", "BYTES", "PUBLISHED", "BY"),
+                            List.of(
+                                    "MODEL",
+                                    "VERSION",
+                                    "STATE",
+                                    "SIGNATURE",
+                                    "FEATURES",
+                                    "BYTES",
+                                    "PUBLISHED",
+                                    "BY",
+                                    "VERIFICATION",
+                                    "OPTIONS"),
                             versions.stream().map(ListCommand::toRow).toList()));
         }
     }
 
-    private static Version describeVersion(ModelManifest manifest, @Nullable Deployment deployment) {
+    private static Version describeVersion(
+            ModelManifest manifest, @Nullable Deployment deployment, @Nullable VerificationRecord verification) {
         return new Version(
                 manifest.model(),
                 manifest.version(),
                 describeState(manifest, deployment),
+                describeVerification(verification),
+                verification == null ? 0 : verification.verifiedRowCount(),
+                verification == null ? manifest.resolveImportOptions() : verification.decisions(),
                 manifest.signatureId(),
                 manifest.featureCount(),
                 manifest.size(),
                 manifest.sha256(),
                 manifest.publishedBy(),
                 manifest.publishedAt());
+    }
+
+    private static String describeVerification(@Nullable VerificationRecord verification) {
+        if (verification == null) {
+            return "unknown";
+        }
+        return verification.verifiedRowCount() > 0 ? "verified" : "unverified";
     }
 
     private static String describeState(ModelManifest manifest, @Nullable Deployment deployment) {
@@ -92,6 +126,8 @@ final class ListCommand implements Runnable {
                 version.featureCount(),
                 version.size(),
                 version.publishedAt().truncatedTo(ChronoUnit.SECONDS),
-                version.publishedBy());
+                version.publishedBy(),
+                version.verification(),
+                version.options());
     }
 }

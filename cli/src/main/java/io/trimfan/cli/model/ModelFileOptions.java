@@ -1,10 +1,12 @@
 package io.trimfan.cli.model;
 
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.importer.ModelImporter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -15,6 +17,13 @@ final class ModelFileOptions {
 
     @Option(names = "--catalog", required = true, paramLabel = "FILE", description = "The feature definitions.")
     private Path catalogFile;
+
+    @Mixin
+    private ImportFlags importFlags;
+
+    ImportOptions getImportOptions() {
+        return importFlags.toOptions();
+    }
 
     byte[] readArtifact() throws IOException {
         return ModelImporter.readArtifact(modelFile);

@@ -4,8 +4,8 @@ import io.trimfan.cli.OutputOption;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.model.Link;
 import io.trimfan.model.Model;
-import io.trimfan.model.importer.ModelImporter;
 import io.trimfan.model.offline.FileScorer;
+import io.trimfan.model.offline.ModelResolver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,7 +40,9 @@ final class ScoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Catalog catalog = files.readCatalog();
-        Model model = ModelImporter.importModel(files.readArtifact(), catalog);
+        Model model = new ModelResolver(files.readArtifact(), catalog, files.getImportOptions())
+                .resolveModel()
+                .model();
         Result result = new Result(new ArrayList<>());
         for (float score : FileScorer.scoreFile(raw ? model.withLink(Link.IDENTITY) : model, catalog, rowsFile)) {
             result.scores().add(Float.isFinite(score) ? score : null);

@@ -1,7 +1,10 @@
 package io.trimfan.cli.model;
 
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.model.Model;
+import io.trimfan.model.importer.ModelFormat;
 import io.trimfan.model.offline.ScoreVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +29,27 @@ final class VerifyOptions {
             defaultValue = "1e-6",
             description = "The relative error that --verify accepts. Default: ${DEFAULT-VALUE}.")
     private double tolerance;
+
+    @Option(
+            names = "--no-verify",
+            description = "Publish a tree model without --verify. 'model list' shows it as unverified.")
+    private boolean declined;
+
+    boolean isRequested() {
+        if (declined && !filePairs.isEmpty()) {
+            throw invalidArgument("--verify and --no-verify exclude each other");
+        }
+        return !filePairs.isEmpty();
+    }
+
+    /** Throws unless a model of {@code format} may be published without verification. */
+    void checkMaySkip(ModelFormat format) {
+        if (format != ModelFormat.LINEAR && !declined) {
+            throw invalidArgument("a tree model's file does not record all that affects its scores, such as XGBoost's"
+                    + " missing= parameter; pass --verify ROWS EXPECTED with some rows and the library's predictions"
+                    + " for them, or --no-verify");
+        }
+    }
 
     /** Returns the number of rows verified, which is 0 without {@code --verify}. */
     int verifyModel(Model model, Catalog catalog) throws IOException {

@@ -9,14 +9,19 @@ import io.trimfan.registry.admin.CatalogAdmin;
 import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
+import io.trimfan.registry.admin.VersionCheck;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The mixin of a command that introduces a version: it compares signatures and checks the backfill first. */
+/** The mixin of a command that introduces a version: it compares signatures, category codes and the backfill first. */
 public final class PreflightOptions {
-    @Option(names = "--force", description = "Skip the check that the version's feature groups are backfilled.")
+    @Option(
+            names = "--force",
+            description = "Skip the check that the version's feature groups are backfilled, and let 'model deploy' take"
+                    + " another model's last partition.")
     private boolean force;
 
     @Option(
@@ -24,13 +29,21 @@ public final class PreflightOptions {
             description = "Make every check and print the signature diff and the change in bytes, but change nothing.")
     private boolean dryRun;
 
+    @Mixin
+    private CategoryCodeOption categoryCodes;
+
+    public boolean isForced() {
+        return force;
+    }
+
     /** Checks {@code target}, and then runs {@code change}, which introduces it. */
     public DeploymentChange applyChange(
             ClusterFile cluster,
             RegistryClient client,
             ModelVersion target,
             Function<RolloutAdmin, Deployment> change) {
-        Deployment preview = change.apply(new RolloutAdmin(client, /* isDryRun= */ true));
+        VersionCheck versionCheck = categoryCodes.createCheck();
+        Deployment preview = change.apply(new RolloutAdmin(client, /* isDryRun= */ true, versionCheck));
         Signature stable = readStableSignature(client, target.model());
         Signature proposed = new ModelAdmin(client).getSignature(target.model(), target.version());
         BackfillCheck backfill = new BackfillCheck(new CatalogAdmin(client).getCatalog(), stable, proposed);
@@ -40,7 +53,7 @@ public final class PreflightOptions {
         return dryRun
                 ? new DeploymentChange(preview, false, SignatureDiff.of(stable, proposed, sample), warnings)
                 : new DeploymentChange(
-                        change.apply(new RolloutAdmin(client)),
+                        change.apply(new RolloutAdmin(client, /* isDryRun= */ false, versionCheck)),
                         true,
                         SignatureDiff.of(stable, proposed, null),
                         warnings);

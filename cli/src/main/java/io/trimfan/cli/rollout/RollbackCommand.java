@@ -23,6 +23,9 @@ final class RollbackCommand implements Runnable {
     private @Nullable String targetVersion;
 
     @Mixin
+    private CategoryCodeOption categoryCodes;
+
+    @Mixin
     private ReasonOption reason;
 
     @Mixin
@@ -37,7 +40,8 @@ final class RollbackCommand implements Runnable {
     @Override
     public void run() {
         try (RegistryClient client = cluster.connectRegistry()) {
-            Deployment deployment = new RolloutAdmin(client).rollBack(model, targetVersion, reason.createRequest());
+            Deployment deployment = new RolloutAdmin(client, /* isDryRun= */ false, categoryCodes.createCheck())
+                    .rollBack(model, targetVersion, reason.createRequest());
             wait.reportChange(client, DeploymentChange.of(deployment), output);
         }
     }

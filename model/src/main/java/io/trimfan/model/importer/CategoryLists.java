@@ -20,9 +20,17 @@ import java.util.stream.IntStream;
 final class CategoryLists {
     private CategoryLists() {}
 
+    static boolean hasStrings(List<JsonNode> categories) {
+        return categories.stream().anyMatch(JsonNode::isTextual);
+    }
+
+    static List<String> toStrings(List<JsonNode> categories) {
+        return categories.stream().map(JsonNode::asText).toList();
+    }
+
     /** Whether a feature's values differ from the codes that the trees test. */
     static boolean requiresEncoding(List<JsonNode> categories) {
-        return categories.stream().noneMatch(JsonNode::isTextual)
+        return !hasStrings(categories)
                 && IntStream.range(0, categories.size())
                         .anyMatch(code -> categories.get(code).asDouble() != code);
     }

@@ -9,6 +9,7 @@ import java.io.InputStreamReader;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Splits a LightGBM text model into its sections. It decodes one tree at a time, to limit peak memory. */
@@ -17,6 +18,8 @@ final class LightGbmDocument {
     private static final String END_OF_TREES = "end of trees";
     private static final String PANDAS_PREFIX = "pandas_categorical:";
     private static final Set<String> PARAMETER_DELIMITERS = Set.of("parameters:", "end of parameters");
+    private static final Pattern NATIVE_ENDING = Pattern.compile("end of (parameters|parser)\\r?\\n\\z");
+    private static final int MAX_ENDING_LENGTH = 32;
 
     private final byte[] text;
 
@@ -61,6 +64,23 @@ final class LightGbmDocument {
                 .filter(json -> !json.equals("null"))
                 .findFirst()
                 .orElse("[]");
+    }
+
+    boolean hasPandasCategories() {
+        return streamLines().anyMatch(line -> line.startsWith(PANDAS_PREFIX));
+    }
+
+    /** Whether the file ends as LightGBM's native library ends it, before the Python package appends to it. */
+    boolean endsAfterParameters() {
+        int start = Math.max(text.length - MAX_ENDING_LENGTH, 0);
+        return NATIVE_ENDING
+                .matcher(new String(text, start, text.length - start, UTF_8))
+                .find();
+    }
+
+    /** Whether LightGBM's command-line program trained the model from a file. */
+    boolean namesDataFile() {
+        return streamLines().anyMatch(line -> line.startsWith("[data: ") && !line.equals("[data: ]"));
     }
 
     private static boolean isSectionBoundary(String line) {

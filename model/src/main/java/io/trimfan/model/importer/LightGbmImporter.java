@@ -3,9 +3,12 @@ package io.trimfan.model.importer;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Maps;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.Link;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
@@ -13,8 +16,12 @@ import io.trimfan.model.tree.InputEncoding.CategoryCodes;
 import io.trimfan.model.tree.InputEncoding.Numeric;
 import io.trimfan.model.tree.Precision;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Imports the text model of LightGBM: the boosting types gbdt, goss, dart and rf, with constant or linear leaves. */
 final class LightGbmImporter {
@@ -27,20 +34,78 @@ final class LightGbmImporter {
     private final LightGbmDocument document;
     private final LightGbmSection header;
     private final List<String> columnNames;
-    private final Map<Integer, List<JsonNode>> categoriesByColumn;
+    private final ImportOptions options;
+    private final PandasCategories pandasCategories;
+    private final Supplier<Map<Integer, List<JsonNode>>> categoriesByColumn;
 
-    private LightGbmImporter(LightGbmDocument document) {
-        this.document = document;
+    LightGbmImporter(byte[] text, ImportOptions options) {
+        this.options = options;
+        document = new LightGbmDocument(text);
         header = document.readHeader();
         columnNames = header.getStrings("feature_names");
-        categoriesByColumn = PandasCategories.assignColumns(document.readPandasCategories(), header);
+        pandasCategories = new PandasCategories(document.readPandasCategories(), header);
+        categoriesByColumn = Suppliers.memoize(() -> options.categoryColumns() == null
+                ? pandasCategories.assignColumns()
+                : pandasCategories.assignColumns(options.categoryColumns()));
     }
 
-    static TreeEnsemble importModel(byte[] text, Catalog catalog) {
-        return new LightGbmImporter(new LightGbmDocument(text)).buildEnsemble(catalog);
+    List<Ambiguity> listAmbiguities(Catalog catalog) {
+        if (options.categoryColumns() != null) {
+            return List.of();
+        }
+        Set<Integer> readColumns = findReadColumns();
+        if (!document.hasPandasCategories()) {
+            return checkListsNotLost(readColumns);
+        }
+        List<ImportOptions> alternatives = pandasCategories.listAssignments(catalog, readColumns).stream()
+                .filter(names -> !names.isEmpty())
+                .map(ImportOptions::ofCategoryColumns)
+                .toList();
+        return alternatives.isEmpty()
+                ? List.of()
+                : List.of(new Ambiguity(
+                        "pandas_categorical does not name the training columns of dtype 'category', and several fit",
+                        alternatives,
+                        /* requiresDecision= */ alternatives.size() > 1));
     }
 
-    private TreeEnsemble buildEnsemble(Catalog catalog) {
+    ImmutableSetMultimap<String, List<String>> getStringLists() {
+        return pandasCategories.getStringLists();
+    }
+
+    // Only the Python package writes the lists, after the rest of the file. So a file that was cut exactly there equals
+    // one from another interface.
+    private List<Ambiguity> checkListsNotLost(Set<Integer> readColumns) {
+        List<LightGbmColumn> codeColumns = LightGbmColumn.parseColumns(header).stream()
+                .filter(column -> readColumns.contains(column.index()) && Double.isFinite(column.maxCode()))
+                .toList();
+        if (!codeColumns.isEmpty() && !document.endsAfterParameters()) {
+            throw invalidArgument(
+                    "LightGBM model is truncated after its trees, so it may have lost the category list of column"
+                            + " '%.300s'; copy or save the file again",
+                    codeColumns.getFirst().name());
+        }
+        return codeColumns.stream()
+                .filter(column -> column.kind() == LightGbmColumn.Kind.CATEGORICAL && !document.namesDataFile())
+                .limit(1)
+                .map(column -> new Ambiguity(
+                        ("the file has the categorical column '%.300s' and no pandas_categorical line. If Python saved"
+                                        + " it, it is truncated: copy it again. Otherwise confirm that it has no lists")
+                                .formatted(column.name()),
+                        List.of(ImportOptions.ofCategoryColumns(List.of(ImportOptions.NO_COLUMN)))))
+                .toList();
+    }
+
+    private Set<Integer> findReadColumns() {
+        Set<Integer> columns = new HashSet<>();
+        document.forEachTree(tree -> Stream.of("split_feature", "leaf_features")
+                .filter(tree::hasKey)
+                .forEach(key -> tree.getStrings(key).forEach(token -> columns.add(Numbers.parseInt(token, key)))));
+        return columns;
+    }
+
+    /** May be called once. */
+    TreeEnsemble buildEnsemble(Catalog catalog) {
         String version = header.getString("version");
         if (!version.equals("v3") && !version.equals("v4")) {
             throw invalidArgument("LightGBM model has version '%.100s', expected 'v3' or 'v4'", version);
@@ -92,8 +157,8 @@ final class LightGbmImporter {
     }
 
     private InputEncoding createEncoding(InputKey key, String name) {
-        List<JsonNode> categories = categoriesByColumn.get(key.column());
-        if (categories == null) {
+        List<JsonNode> categories = categoriesByColumn.get().get(key.column());
+        if (categories == null || !CategoryLists.requiresEncoding(categories)) {
             return key.encoding();
         }
         CategoryCodes codes = CategoryLists.createEncoding(name, categories);

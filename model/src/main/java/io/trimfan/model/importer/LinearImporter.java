@@ -3,8 +3,10 @@ package io.trimfan.model.importer;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.trimfan.core.Json;
@@ -38,7 +40,24 @@ final class LinearImporter {
             @JsonSetter(nulls = Nulls.SET) @Nullable List<Float> bucketWeights,
             @JsonSetter(nulls = Nulls.SET) @Nullable Float nullValue) {}
 
+    /** An omitted key is a Java null here, and an explicit null a {@code NullNode}. */
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    private record Settings(
+            @JsonSetter(nulls = Nulls.SET) @Nullable JsonNode bias,
+            @JsonSetter(nulls = Nulls.SET) @Nullable JsonNode link) {}
+
     private LinearImporter() {}
+
+    /** Refuses a null {@code bias} or {@code link}. Several JSON writers turn NaN into null. */
+    static void checkNoNullSettings(byte[] json) {
+        Settings settings = Json.parse(MAPPER, json, Settings.class, "linear model");
+        if (settings.bias() != null && settings.bias().isNull()) {
+            throw invalidArgument("bias is null, expected a number; omit the key for a bias of 0");
+        }
+        if (settings.link() != null && settings.link().isNull()) {
+            throw invalidArgument("link is null, expected 'identity' or 'sigmoid'");
+        }
+    }
 
     static LinearModel importModel(byte[] json, Catalog catalog) {
         Document document = Json.parse(MAPPER, json, Document.class, "linear model");

@@ -24,7 +24,6 @@ public enum ModelFormat {
     // An object whose first key starts with the type marker of its length.
     private static final Pattern UBJSON_PREFIX = Pattern.compile("\\{[iUIlL]");
     private static final Pattern JSON_PREFIX = Pattern.compile("(\\xEF\\xBB\\xBF)?\\s*[{\\[]");
-    private static final Pattern PICKLE_PREFIX = Pattern.compile("\\x80[\\x02-\\x05]");
 
     public static ModelFormat detectFormat(byte[] artifact) {
         String prefix = new String(artifact, 0, Math.min(artifact.length, PREFIX_LENGTH), ISO_8859_1);
@@ -37,7 +36,11 @@ public enum ModelFormat {
         if (JSON_PREFIX.matcher(prefix).lookingAt()) {
             return detectJsonFormat(artifact);
         }
-        throw createFormatError(PICKLE_PREFIX.matcher(prefix).lookingAt() ? "a Python pickle" : "in an unknown format");
+        throw createFormatError(UnsupportedFormats.describeFormat(prefix));
+    }
+
+    public boolean isXgboost() {
+        return this == XGBOOST_JSON || this == XGBOOST_UBJSON;
     }
 
     private static ModelFormat detectJsonFormat(byte[] artifact) {
@@ -52,8 +55,9 @@ public enum ModelFormat {
                 if (key.equals("learner")) {
                     return XGBOOST_JSON;
                 }
-                if (key.equals("tree_info")) {
-                    throw createFormatError("the output of LightGBM's dump_model()");
+                String unsupportedFormat = UnsupportedFormats.describeJsonFormat(key);
+                if (unsupportedFormat != null) {
+                    throw createFormatError(unsupportedFormat);
                 }
                 parser.nextToken();
                 parser.skipChildren();

@@ -1,12 +1,17 @@
 package io.trimfan.model.importer;
 
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.google.common.collect.ImmutableSetMultimap;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.Model;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Imports a model file of any supported format. A model either scores as its library does, or is refused. */
 public final class ModelImporter {
@@ -14,19 +19,53 @@ public final class ModelImporter {
 
     private ModelImporter() {}
 
+    /** Imports with {@link ImportOptions#DEFAULT}. */
+    public static Model importModel(byte[] artifact, Catalog catalog) {
+        return importModel(artifact, catalog, ImportOptions.DEFAULT);
+    }
+
     /**
      * Returns the model in {@code artifact}. Only the features that it reads are looked up in {@code catalog}, so a
      * catalog of just the model's signature gives an equal model.
      *
+     * <p>Leaves load published versions with this method, so it must accept what any release accepted, with the same
+     * scores. Checks for new files belong in {@link #listAmbiguities}.
+     *
      * @throws TrimfanException if the artifact is malformed, too large, unsupported or incompatible with the catalog
      */
-    public static Model importModel(byte[] artifact, Catalog catalog) {
-        checkArtifactSize(artifact.length);
-        return switch (ModelFormat.detectFormat(artifact)) {
+    public static Model importModel(byte[] artifact, Catalog catalog, ImportOptions options) {
+        return switch (detectFormat(artifact, options)) {
             case LINEAR -> LinearImporter.importModel(artifact, catalog);
-            case XGBOOST_JSON -> XgboostImporter.importModel(artifact, catalog);
-            case XGBOOST_UBJSON -> XgboostImporter.importModel(UbjsonTranscoder.toJson(artifact), catalog);
-            case LIGHTGBM_TEXT -> LightGbmImporter.importModel(artifact, catalog);
+            case XGBOOST_JSON, XGBOOST_UBJSON -> new XgboostImporter(artifact, options).buildEnsemble(catalog);
+            case LIGHTGBM_TEXT -> new LightGbmImporter(artifact, options).buildEnsemble(catalog);
+        };
+    }
+
+    /**
+     * Returns what neither the file nor {@code options} determine.
+     *
+     * @throws TrimfanException if the file has lost content that {@link #importModel} would replace with a default
+     */
+    public static List<Ambiguity> listAmbiguities(byte[] artifact, Catalog catalog, ImportOptions options) {
+        return switch (detectFormat(artifact, options)) {
+            case LINEAR -> {
+                LinearImporter.checkNoNullSettings(artifact);
+                yield List.of();
+            }
+            case XGBOOST_JSON, XGBOOST_UBJSON -> new XgboostImporter(artifact, options).listAmbiguities(catalog);
+            case LIGHTGBM_TEXT -> new LightGbmImporter(artifact, options).listAmbiguities(catalog);
+        };
+    }
+
+    /**
+     * Returns, by training column, the string categories in the order of their codes. A column has several lists if the
+     * file does not determine which is its own.
+     */
+    public static ImmutableSetMultimap<String, List<String>> readStringCategories(byte[] artifact) {
+        return switch (ModelFormat.detectFormat(artifact)) {
+            case LINEAR -> ImmutableSetMultimap.of();
+            case XGBOOST_JSON, XGBOOST_UBJSON -> new XgboostImporter(artifact, ImportOptions.DEFAULT).getStringLists();
+            case LIGHTGBM_TEXT -> new LightGbmImporter(artifact, ImportOptions.DEFAULT).getStringLists();
         };
     }
 
@@ -34,6 +73,18 @@ public final class ModelImporter {
     public static byte[] readArtifact(Path file) throws IOException {
         checkArtifactSize(Files.size(file));
         return Files.readAllBytes(file);
+    }
+
+    private static ModelFormat detectFormat(byte[] artifact, ImportOptions options) {
+        checkArtifactSize(artifact.length);
+        ModelFormat format = ModelFormat.detectFormat(artifact);
+        if (!format.isXgboost() && (options.trees() != null || options.zeros() != null)) {
+            throw invalidArgument("--trees and --zeros apply to XGBoost, but the model has format %s", format);
+        }
+        if (format != ModelFormat.LIGHTGBM_TEXT && options.categoryColumns() != null) {
+            throw invalidArgument("--category-columns applies to LightGBM, but the model has format %s", format);
+        }
+        return format;
     }
 
     private static void checkArtifactSize(long byteCount) {

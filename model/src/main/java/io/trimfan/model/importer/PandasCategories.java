@@ -1,44 +1,30 @@
 package io.trimfan.model.importer;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.core.deployment.ImportOptions.NO_COLUMN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSetMultimap;
 import io.trimfan.core.Json;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.model.importer.LightGbmColumn.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Finds the column of each category list in LightGBM's {@code pandas_categorical} line.
+ * The category lists in LightGBM's {@code pandas_categorical} line.
  *
  * <p>The line has one list per column of dtype {@code category}, in column order, but does not name the columns. The
- * only evidence is each column's training range in {@code feature_infos}. The first {@link MatchRule} under which all
- * lists find a column decides, and the model is refused if that leaves doubt.
+ * only evidence in the file is each column's training range. By default the lists go to the first columns that fit,
+ * under the first {@link MatchRule} that finds a column for each. {@link CategoryAssignments} finds the alternatives.
  */
 final class PandasCategories {
-    private static final Splitter VALUE_SPLITTER =
-            Splitter.on(CharMatcher.anyOf("[:]")).omitEmptyStrings();
-
-    private enum ColumnKind {
-        CATEGORICAL,
-        CONSTANT,
-        NUMERIC
-    }
-
-    /** {@code maxCode} is the largest training value, or infinite if the values cannot be category codes. */
-    private record Column(int index, ColumnKind kind, double maxCode) {
-        boolean reachesLastCode(List<JsonNode> categories) {
-            return maxCode == categories.size() - 1;
-        }
-    }
-
     /** From the usual case to the unusual ones. LightGBM treats an ordered category as numeric. */
     private enum MatchRule {
         CATEGORICAL_WITH_MOST_CODES,
@@ -46,13 +32,13 @@ final class PandasCategories {
         CATEGORICAL_OR_CONSTANT,
         ANY_KIND;
 
-        boolean acceptsColumn(Column column, int categoryCount) {
-            boolean isCategorical = column.kind() == ColumnKind.CATEGORICAL;
-            return column.maxCode() < categoryCount
+        boolean acceptsColumn(LightGbmColumn column, List<JsonNode> categories) {
+            boolean isCategorical = column.kind() == Kind.CATEGORICAL;
+            return column.fitsList(categories)
                     && switch (this) {
-                        case CATEGORICAL_WITH_MOST_CODES -> isCategorical && 2 * column.maxCode() >= categoryCount;
+                        case CATEGORICAL_WITH_MOST_CODES -> isCategorical && 2 * column.maxCode() >= categories.size();
                         case CATEGORICAL -> isCategorical;
-                        case CATEGORICAL_OR_CONSTANT -> column.kind() != ColumnKind.NUMERIC;
+                        case CATEGORICAL_OR_CONSTANT -> column.kind() != Kind.NUMERIC;
                         case ANY_KIND -> true;
                     };
         }
@@ -67,88 +53,126 @@ final class PandasCategories {
         }
     }
 
-    private PandasCategories() {}
+    private final List<List<JsonNode>> lists;
+    private final List<LightGbmColumn> columns;
 
-    /** Returns, by column index, the category lists that {@link CategoryLists#requiresEncoding require encoding}. */
-    static Map<Integer, List<JsonNode>> assignColumns(String json, LightGbmSection header) {
-        List<List<JsonNode>> lists = Json.parse(json.getBytes(UTF_8), Document.class, "pandas_categorical")
+    PandasCategories(String json, LightGbmSection header) {
+        lists = Json.parse(json.getBytes(UTF_8), Document.class, "pandas_categorical")
                 .lists();
-        if (lists.stream().noneMatch(CategoryLists::requiresEncoding)) {
+        columns = lists.isEmpty() ? List.of() : LightGbmColumn.parseColumns(header);
+    }
+
+    /** Returns the lists by column index, as the default assigns them. */
+    Map<Integer, List<JsonNode>> assignColumns() {
+        List<LightGbmColumn> matches = matchGreedily(lists, columns, selectRule());
+        if (matches.size() < lists.size()) {
+            if (lists.stream().noneMatch(CategoryLists::requiresEncoding)) {
+                return Map.of();
+            }
+            throw invalidArgument("the %d lists of pandas_categorical do not fit feature_infos", lists.size());
+        }
+        Map<Integer, List<JsonNode>> listByColumn = new HashMap<>();
+        for (int i = 0; i < matches.size(); i++) {
+            listByColumn.put(matches.get(i).index(), lists.get(i));
+        }
+        return listByColumn;
+    }
+
+    /** Returns the lists by column index. {@code columnNames} has the column of each list. */
+    Map<Integer, List<JsonNode>> assignColumns(List<String> columnNames) {
+        if (lists.isEmpty() && columnNames.equals(List.of(NO_COLUMN))) {
             return Map.of();
         }
-        List<String> featureInfos = header.getStrings("feature_infos");
-        List<Column> columns = IntStream.range(0, featureInfos.size())
-                .mapToObj(index -> parseColumn(index, featureInfos.get(index)))
-                .toList();
-        for (MatchRule rule : MatchRule.values()) {
-            List<Column> matches = matchGreedily(lists, columns, rule);
-            if (matches.size() < lists.size()) {
-                continue;
-            }
-            // Every assignment lies between the first and the last, so a column is unique where those two agree.
-            List<Column> lastMatches =
-                    matchGreedily(lists.reversed(), columns.reversed(), rule).reversed();
-            Map<Integer, List<JsonNode>> listByColumn = new HashMap<>();
-            for (int i = 0; i < lists.size(); i++) {
-                List<JsonNode> categories = lists.get(i);
-                if (CategoryLists.requiresEncoding(categories)) {
-                    checkSameColumn(categories, matches.get(i), lastMatches.get(i));
-                    checkSameColumn(categories, matches.get(i), findBestFit(categories, columns, matches, i));
-                    listByColumn.put(matches.get(i).index(), categories);
-                }
-            }
-            return listByColumn;
-        }
-        throw invalidArgument("the %d lists of pandas_categorical do not fit feature_infos", lists.size());
-    }
-
-    private static List<Column> matchGreedily(List<List<JsonNode>> lists, List<Column> columns, MatchRule rule) {
-        List<Column> matches = new ArrayList<>();
-        for (Column column : columns) {
-            if (matches.size() < lists.size()
-                    && rule.acceptsColumn(column, lists.get(matches.size()).size())) {
-                matches.add(column);
+        Numbers.checkLength(columnNames.size(), lists.size(), "--category-columns");
+        Map<Integer, List<JsonNode>> listByColumn = new HashMap<>();
+        int start = 0;
+        for (int i = 0; i < lists.size(); i++) {
+            // LightGBM replaces the spaces in a name.
+            String name = columnNames.get(i).replace(' ', '_');
+            List<JsonNode> categories = lists.get(i);
+            if (!name.equals(NO_COLUMN)) {
+                LightGbmColumn column = columns.subList(start, columns.size()).stream()
+                        .filter(candidate -> candidate.name().equals(name) && candidate.fitsList(categories))
+                        .findFirst()
+                        .orElseThrow(() -> invalidArgument(
+                                "--category-columns has '%.300s' for categories %.100s, expected the name of a column"
+                                        + " whose training range fits them, in column order",
+                                name, categories));
+                listByColumn.put(column.index(), categories);
+                start = column.index() + 1;
             }
         }
-        return matches;
+        return listByColumn;
     }
 
-    // Prefers a column of any kind between the adjacent matches, if it has the list's exact range and the match does
-    // not.
-    private static Column findBestFit(
-            List<JsonNode> categories, List<Column> columns, List<Column> matches, int listIndex) {
+    /** Returns the plausible arguments of {@link #assignColumns(List)} that differ in the columns that trees read. */
+    List<List<String>> listAssignments(Catalog catalog, Set<Integer> readColumns) {
+        MatchRule rule = selectRule();
+        List<LightGbmColumn> matches = matchGreedily(lists, columns, rule);
+        if (matches.size() < lists.size()) {
+            return List.of();
+        }
+        // A category column that categorical_feature leaves out is numeric, and looks like a column of small integers.
+        CategoryAssignments assignments = new CategoryAssignments(lists, columns, catalog, readColumns);
+        List<List<String>> plausible = assignments.listAssignments((listIndex, column) ->
+                rule.acceptsColumn(column, lists.get(listIndex)) || column.coversRange(matches.get(listIndex)));
+        return plausible.isEmpty() ? assignments.listAssignments((_, _) -> true) : plausible;
+    }
+
+    /** Returns each column's list of strings, or the candidates for it. */
+    ImmutableSetMultimap<String, List<String>> getStringLists() {
+        MatchRule rule = selectRule();
+        List<LightGbmColumn> firstMatches = matchGreedily(lists, columns, rule);
+        if (firstMatches.size() < lists.size()) {
+            return ImmutableSetMultimap.of();
+        }
+        List<LightGbmColumn> lastMatches =
+                matchGreedily(lists.reversed(), columns.reversed(), rule).reversed();
+        ImmutableSetMultimap.Builder<String, List<String>> listsByName = ImmutableSetMultimap.builder();
+        for (int i = 0; i < lists.size(); i++) {
+            List<JsonNode> categories = lists.get(i);
+            if (CategoryLists.hasStrings(categories)) {
+                List<String> strings = CategoryLists.toStrings(categories);
+                int start = firstMatches.get(i).index();
+                int end = lastMatches.get(i).index() + 1;
+                Stream.concat(
+                                columns.subList(start, end).stream()
+                                        .filter(column -> rule.acceptsColumn(column, categories)),
+                                findExactFits(categories, firstMatches, i))
+                        .forEach(column -> listsByName.put(column.name(), strings));
+            }
+        }
+        return listsByName.build();
+    }
+
+    // If the match lacks the list's last code: the columns of any kind between the adjacent matches that have it.
+    private Stream<LightGbmColumn> findExactFits(
+            List<JsonNode> categories, List<LightGbmColumn> matches, int listIndex) {
+        int lastCode = categories.size() - 1;
         int start = listIndex == 0 ? 0 : matches.get(listIndex - 1).index() + 1;
         int end = listIndex == matches.size() - 1
                 ? columns.size()
                 : matches.get(listIndex + 1).index();
-        Column match = matches.get(listIndex);
-        return Stream.concat(Stream.of(match), columns.subList(start, end).stream())
-                .filter(column -> column.reachesLastCode(categories))
+        return matches.get(listIndex).maxCode() == lastCode
+                ? Stream.empty()
+                : columns.subList(start, end).stream().filter(column -> column.maxCode() == lastCode);
+    }
+
+    private MatchRule selectRule() {
+        return Stream.of(MatchRule.values())
+                .filter(rule -> matchGreedily(lists, columns, rule).size() == lists.size())
                 .findFirst()
-                .orElse(match);
+                .orElse(MatchRule.ANY_KIND);
     }
 
-    private static void checkSameColumn(List<JsonNode> categories, Column match, Column alternative) {
-        if (!match.equals(alternative)) {
-            throw invalidArgument(
-                    "pandas_categorical is ambiguous: categories %.100s may belong to column %d or %d; train on"
-                            + " integer columns named in categorical_feature instead of dtype 'category'",
-                    categories, match.index(), alternative.index());
+    private static List<LightGbmColumn> matchGreedily(
+            List<List<JsonNode>> lists, List<LightGbmColumn> columns, MatchRule rule) {
+        List<LightGbmColumn> matches = new ArrayList<>();
+        for (LightGbmColumn column : columns) {
+            if (matches.size() < lists.size() && rule.acceptsColumn(column, lists.get(matches.size()))) {
+                matches.add(column);
+            }
         }
-    }
-
-    // A feature_infos entry is "none", "[min:max]", or categories separated by colons, with -1 for missing.
-    private static Column parseColumn(int index, String featureInfo) {
-        if (featureInfo.equals("none")) {
-            return new Column(index, ColumnKind.CONSTANT, -1);
-        }
-        ColumnKind kind = featureInfo.startsWith("[") ? ColumnKind.NUMERIC : ColumnKind.CATEGORICAL;
-        double maxCode = -1;
-        for (String token : VALUE_SPLITTER.split(featureInfo)) {
-            double value = LightGbmSection.parseDouble(token, "feature_infos value");
-            boolean isCode = kind == ColumnKind.CATEGORICAL || (value >= 0 && value == Math.rint(value));
-            maxCode = Math.max(maxCode, isCode ? value : Double.POSITIVE_INFINITY);
-        }
-        return new Column(index, kind, maxCode);
+        return matches;
     }
 }

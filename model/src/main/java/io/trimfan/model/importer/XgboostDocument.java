@@ -2,6 +2,7 @@ package io.trimfan.model.importer;
 
 import static com.fasterxml.jackson.annotation.Nulls.AS_EMPTY;
 import static com.fasterxml.jackson.annotation.Nulls.SET;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
@@ -9,8 +10,11 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import io.trimfan.core.Json;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,9 @@ record XgboostDocument(int[] version, Learner learner) {
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .build();
 
-    static XgboostDocument parse(byte[] json) {
+    static XgboostDocument parse(byte[] artifact) {
+        boolean isUbjson = ModelFormat.detectFormat(artifact) == ModelFormat.XGBOOST_UBJSON;
+        byte[] json = isUbjson ? UbjsonTranscoder.toJson(artifact) : artifact;
         return Json.parse(MAPPER, json, XgboostDocument.class, "XGBoost model");
     }
 
@@ -75,6 +81,18 @@ record XgboostDocument(int[] version, Learner learner) {
                 return Lists.transform(values, value -> LongNode.valueOf(value.asLong() & mask));
             }
             return offsets.length == 0 ? values : List.of();
+        }
+
+        /** Returns the categories, or none if they are integers. */
+        List<JsonNode> getStringCategories() {
+            byte[] bytes = Bytes.toArray(Lists.transform(values, JsonNode::asInt));
+            List<JsonNode> categories = new ArrayList<>();
+            for (int i = 1; i < offsets.length; i++) {
+                int end = Numbers.checkIndex(offsets[i], bytes.length + 1, "cats.enc offset");
+                int start = Numbers.checkIndex(offsets[i - 1], end + 1, "cats.enc offset");
+                categories.add(TextNode.valueOf(new String(bytes, start, end - start, UTF_8)));
+            }
+            return categories;
         }
     }
 

@@ -11,19 +11,26 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.primitives.Floats;
 import com.google.common.primitives.ImmutableDoubleArray;
 import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.deployment.ImportOptions;
+import io.trimfan.core.deployment.ImportOptions.Trees;
+import io.trimfan.core.deployment.ImportOptions.Zeros;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.importer.XgboostDocument.Booster;
 import io.trimfan.model.importer.XgboostDocument.BoosterModel;
+import io.trimfan.model.importer.XgboostDocument.ColumnCategories;
 import io.trimfan.model.importer.XgboostDocument.Learner;
 import io.trimfan.model.importer.XgboostDocument.Parameters;
 import io.trimfan.model.importer.XgboostDocument.Tree;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeNode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -37,12 +44,21 @@ final class XgboostImporter {
 
     private final EnsembleBuilder builder = new EnsembleBuilder();
     private final Map<Integer, Integer> inputIndexByColumn = new HashMap<>();
+    private final ImportOptions options;
     private final Learner learner;
     private final BoosterModel model;
     private final int columnCount;
 
-    private XgboostImporter(Learner learner) {
-        this.learner = learner;
+    XgboostImporter(byte[] artifact, ImportOptions options) {
+        XgboostDocument document = XgboostDocument.parse(artifact);
+        int[] version = document.version();
+        if (version.length == 0 || version[0] < 2 || version[0] > 3) {
+            throw invalidArgument(
+                    "XGBoost version %.100s is not supported; load the model in XGBoost 2 or 3 and save it again",
+                    Arrays.toString(version));
+        }
+        this.options = options;
+        learner = document.learner();
         Booster booster = learner.gradientBooster();
         BoosterModel boosterModel =
                 requireNonNullElse(booster.gbtree(), booster).model();
@@ -56,18 +72,42 @@ final class XgboostImporter {
         }
     }
 
-    static TreeEnsemble importModel(byte[] json, Catalog catalog) {
-        XgboostDocument document = XgboostDocument.parse(json);
-        int[] version = document.version();
-        if (version.length == 0 || version[0] < 2 || version[0] > 3) {
-            throw invalidArgument(
-                    "XGBoost version %.100s is not supported; load the model in XGBoost 2 or 3 and save it again",
-                    Arrays.toString(version));
+    List<Ambiguity> listAmbiguities(Catalog catalog) {
+        List<Ambiguity> ambiguities = new ArrayList<>();
+        int treeCount = model.trees() == null ? 0 : model.trees().size();
+        if (options.trees() == null && treeCount > 0 && countEvaluatedTrees(treeCount) < treeCount) {
+            ambiguities.add(new Ambiguity(
+                    ("best_iteration selects %d of the model's %d trees. The scikit-learn wrapper predicts with those and"
+                                    + " Booster.predict() with all, and training that continues after early stopping"
+                                    + " keeps the old best_iteration")
+                            .formatted(countEvaluatedTrees(treeCount), treeCount),
+                    List.of(ImportOptions.of(Trees.BEST), ImportOptions.of(Trees.ALL))));
         }
-        return new XgboostImporter(document.learner()).buildEnsemble(catalog);
+        Feature feature = options.zeros() == null ? NullOnlySplits.findFeature(buildEnsemble(catalog)) : null;
+        if (feature != null) {
+            ambiguities.add(new Ambiguity(
+                    ("a split separates only missing values of feature '%s', which is not nullable. Either training read 0"
+                                    + " as missing, as with a sparse matrix, or its data had other missing values")
+                            .formatted(feature.name()),
+                    List.of(ImportOptions.of(Zeros.MISSING), ImportOptions.of(Zeros.VALUE))));
+        }
+        return ambiguities;
     }
 
-    private TreeEnsemble buildEnsemble(Catalog catalog) {
+    ImmutableSetMultimap<String, List<String>> getStringLists() {
+        ImmutableSetMultimap.Builder<String, List<String>> listsByName = ImmutableSetMultimap.builder();
+        List<ColumnCategories> columns = getColumnCategories();
+        for (int column = 0; column < columns.size(); column++) {
+            List<JsonNode> categories = columns.get(column).getStringCategories();
+            if (!categories.isEmpty()) {
+                listsByName.put(getColumnName(column), CategoryLists.toStrings(categories));
+            }
+        }
+        return listsByName.build();
+    }
+
+    /** May be called once. */
+    TreeEnsemble buildEnsemble(Catalog catalog) {
         Parameters parameters = learner.learnerModelParam();
         checkSingleOutput(parseInt(parameters.numClass(), "num_class"), "num_class");
         checkSingleOutput(parseInt(requireNonNullElse(parameters.numTarget(), "1"), "num_target"), "num_target");
@@ -135,7 +175,7 @@ final class XgboostImporter {
     // After early stopping, the file also holds the rounds past the best one. The scikit-learn wrapper ignores them.
     private int countEvaluatedTrees(int treeCount) {
         String bestIteration = learner.attributes().get("best_iteration");
-        if (bestIteration == null) {
+        if (bestIteration == null || options.trees() == Trees.ALL) {
             return treeCount;
         }
         int[] treeOffsets = model.iterationIndptr();
@@ -193,22 +233,33 @@ final class XgboostImporter {
     }
 
     private int getInputIndex(int column) {
-        return inputIndexByColumn.computeIfAbsent(column, _ -> {
-            String name = learner.featureNames().isEmpty()
-                    ? "f" + column
-                    : learner.featureNames().get(column);
-            return builder.registerInput(name, createEncoding(column, name));
-        });
+        return inputIndexByColumn.computeIfAbsent(
+                column, _ -> builder.registerInput(getColumnName(column), createEncoding(column)));
     }
 
-    private InputEncoding createEncoding(int column, String name) {
+    private String getColumnName(int column) {
+        return learner.featureNames().isEmpty()
+                ? "f" + column
+                : learner.featureNames().get(column);
+    }
+
+    private List<ColumnCategories> getColumnCategories() {
         if (model.cats() == null || model.cats().enc().isEmpty()) {
-            return InputEncoding.Numeric.IDENTITY;
+            return List.of();
         }
         checkLength(model.cats().enc().size(), columnCount, "cats.enc");
-        List<JsonNode> categories = model.cats().enc().get(column).getIntegerCategories();
-        return CategoryLists.requiresEncoding(categories)
-                ? CategoryLists.createEncoding(name, categories)
+        return model.cats().enc();
+    }
+
+    private InputEncoding createEncoding(int column) {
+        List<ColumnCategories> columns = getColumnCategories();
+        List<JsonNode> categories =
+                columns.isEmpty() ? List.of() : columns.get(column).getIntegerCategories();
+        if (CategoryLists.requiresEncoding(categories)) {
+            return CategoryLists.createEncoding(getColumnName(column), categories);
+        }
+        return options.zeros() == Zeros.MISSING
+                ? InputEncoding.Numeric.ZERO_AS_MISSING
                 : InputEncoding.Numeric.IDENTITY;
     }
 }

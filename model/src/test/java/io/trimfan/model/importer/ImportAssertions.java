@@ -8,7 +8,9 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.Model;
+import io.trimfan.model.offline.ModelResolver;
 import java.util.List;
 
 /** Imports artifacts that a test spells out, with one byte per character. */
@@ -29,9 +31,16 @@ final class ImportAssertions {
         return ModelImporter.importModel(artifact.getBytes(ISO_8859_1), CATALOG);
     }
 
+    /** Imports {@code artifact} as a new file, which has more checks than a published one. */
+    static Model resolveText(String artifact) {
+        return new ModelResolver(artifact.getBytes(ISO_8859_1), CATALOG, ImportOptions.DEFAULT)
+                .resolveModel()
+                .model();
+    }
+
     static void assertRefused(String artifact, String expectedMessage) {
         assertThatExceptionOfType(TrimfanException.class)
-                .isThrownBy(() -> importText(artifact))
+                .isThrownBy(() -> resolveText(artifact))
                 .withMessageContaining(expectedMessage);
     }
 }

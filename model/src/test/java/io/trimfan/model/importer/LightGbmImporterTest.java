@@ -1,18 +1,30 @@
 package io.trimfan.model.importer;
 
+import static io.trimfan.model.importer.ImportAssertions.CATALOG;
 import static io.trimfan.model.importer.ImportAssertions.CTR;
 import static io.trimfan.model.importer.ImportAssertions.assertRefused;
 import static io.trimfan.model.importer.ImportAssertions.importText;
+import static io.trimfan.model.importer.ImportAssertions.resolveText;
 import static io.trimfan.model.tree.InputEncoding.ZERO_THRESHOLD;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.Model;
 import io.trimfan.model.ReferenceScorer;
 import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.offline.ModelResolver;
+import io.trimfan.model.testing.ModelFixture;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.TreeNode;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -81,6 +93,46 @@ class LightGbmImporterTest {
     }
 
     @Test
+    void everyPrefixIsRefusedOrEqualsCompleteModel() throws IOException {
+        ModelFixture fixture = ModelFixture.of("ambiguous/lgb-list-of-categorical-column");
+        byte[] content = new String(fixture.readArtifact(), UTF_8)
+                .replace("[0:2]", "[0:2.5]")
+                .getBytes(UTF_8);
+        Catalog catalog = fixture.readCatalog();
+        int acceptedCount = 0;
+        for (int length = 0; length <= content.length; length++) {
+            Model model;
+            try {
+                model = new ModelResolver(Arrays.copyOf(content, length), catalog, ImportOptions.DEFAULT)
+                        .resolveModel()
+                        .model();
+            } catch (TrimfanException _) {
+                continue;
+            }
+            assertThat(model).as("length=%d", length).isEqualTo(fixture.importModel());
+            acceptedCount++;
+        }
+        assertThat(acceptedCount).as("with and without the last line feed").isEqualTo(2);
+    }
+
+    @Test
+    void fileFromAnotherInterfaceNeedsNoCategoryLists() {
+        String model = MODEL.replace("pandas_categorical:null", "parameters:\n[data: ]\n\nend of parameters");
+        assertThat(resolveText(model)).isEqualTo(importText(MODEL));
+        String categoricalModel = model.replace("[0:1] [0:1]", "-1:0:1 [0:1]");
+        assertRefused(categoricalModel, "Pass --category-columns=-");
+        assertThat(resolveText(categoricalModel.replace("[data: ]", "[data: train.csv]")))
+                .isEqualTo(importText(MODEL));
+    }
+
+    @Test
+    void publishedVersionLoadsDespiteTruncation() {
+        String truncated = MODEL.replace("pandas_categorical:null", "feature_imp");
+        assertRefused(truncated, "truncated after its trees");
+        assertThat(importText(truncated)).isEqualTo(importText(MODEL));
+    }
+
+    @Test
     void readsWindowsLineEndings() {
         assertThat(importText(MODEL.replace("\n", "\r\n"))).isEqualTo(importText(MODEL));
     }
@@ -94,11 +146,23 @@ class LightGbmImporterTest {
                 .isEqualTo(InputEncoding.Numeric.IDENTITY);
         assertThat(importEncoding(model.replace("[0:1] [0:1]", "[0:1] none")))
                 .isEqualTo(InputEncoding.Numeric.IDENTITY);
-        assertRefused(model.replace("[0:1] [0:1]", "-1:0:1 [0:2]"), "may belong to column 0 or 1");
+        assertRefused(model.replace("[0:1] [0:1]", "-1:0:1 [0:2]"), "--category-columns=ctr or --category-columns=-");
+        assertRefused(model.replace("[0:1] [0:1]", "-1:0:1:2 [0:2]"), "--category-columns=ctr or --category-columns=-");
+    }
+
+    @Test
+    void refusesCategoryColumnsThatDoNotFit() {
+        byte[] model = MODEL.replace("null", "[[7, 8]]")
+                .replace("[0:1] [0:1]", "[0:1] [0:5]")
+                .getBytes(UTF_8);
+        for (List<String> names : List.of(List.of("age"), List.of("height"), List.of("ctr", "age"))) {
+            assertThatThrownBy(() -> ModelImporter.importModel(model, CATALOG, ImportOptions.ofCategoryColumns(names)))
+                    .hasMessageContaining("--category-columns has");
+        }
     }
 
     private static InputEncoding importEncoding(String model) {
-        return ((TreeEnsemble) importText(model)).inputs().getFirst().encoding();
+        return ((TreeEnsemble) resolveText(model)).inputs().getFirst().encoding();
     }
 
     @Test
@@ -137,7 +201,7 @@ class LightGbmImporterTest {
             left_child=-1    | left_child=0      | reachable by more than one path
             left_child=-1    | left_child=-3     | leaf index is 2
             10 20            | 10 inf            | leaf_value is Infinity
-            null             | [[7, 9]]          | may belong to column 0 or 1
+            null             | [[7, 9]]          | --category-columns=ctr or
             null             | [[7]]             | do not fit feature_infos
             null             | [[0.5, 9], [0,1]] | feature 'ctr' has category 0.5
             """)

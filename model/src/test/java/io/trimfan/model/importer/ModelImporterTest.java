@@ -1,6 +1,8 @@
 package io.trimfan.model.importer;
 
 import static io.trimfan.model.importer.ImportAssertions.assertRefused;
+import static io.trimfan.model.importer.ImportAssertions.importText;
+import static io.trimfan.model.importer.ImportAssertions.resolveText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,12 +21,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ModelImporterTest {
     @Test
     void namesUnsupportedFileFormats() {
-        assertRefused("", "unknown format");
+        assertRefused("", "is empty");
+        assertRefused("model", "unknown format");
+        assertRefused("\10\12\22\10skl2onnx", "an ONNX model");
+        assertRefused("\10\7:\265\1", "an ONNX model");
+        assertRefused("\10\1\22\251.\12", "a Core ML model");
+        assertRefused("binf\0\0\0?", "XGBoost's old binary format");
+        assertRefused(
+                "\0".repeat(136) + "\11\0\0\0\0\0\0\0rank:ndcg\6\0\0\0\0\0\0\0gbtree", "XGBoost's old binary format");
+        assertRefused("booster[0]:\n0:[f0<1]", "text output of XGBoost's dump_model()");
+        assertRefused("CBM1", "a CatBoost model");
+        assertRefused("{\"features_info\":{}}", "a CatBoost model");
+        assertRefused("<?xml version=\"1.0\"?>\n<PMML>", "a PMML model");
+        assertRefused("ccopy_reg\n", "a Python pickle");
+        assertRefused("x^mR", "joblib.dump()");
+        assertRefused("\37\213\10", "gzip data");
+        assertRefused("PK\3\4", "a ZIP archive");
+        assertRefused("version https://git-lfs.github.com/spec/v1", "a Git LFS pointer");
         assertRefused("\200\4\225", "a Python pickle");
         assertRefused("[{\"nodeid\":0}]", "XGBoost's dump_model()");
         assertRefused("{\"name\":\"tree\",\"tree_info\":[]}", "LightGBM's dump_model()");
         assertRefused("{\"terms\":[]}", "without the key 'format' or 'learner'");
         assertRefused("{\"terms\":[", "invalid JSON");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bias", "link"})
+    void nullSettingIsRefusedInNewFileOnly(String key) {
+        String model = "{\"format\":\"linear\",\"%s\":null,\"terms\":[]}".formatted(key);
+        assertRefused(model, key + " is null");
+        assertThat(importText(model)).isEqualTo(resolveText("{\"format\":\"linear\",\"terms\":[]}"));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.trimfan.model.importer.ImportAssertions.AGE;
 import static io.trimfan.model.importer.ImportAssertions.EMBEDDING;
 import static io.trimfan.model.importer.ImportAssertions.assertRefused;
 import static io.trimfan.model.importer.ImportAssertions.importText;
+import static io.trimfan.model.importer.ImportAssertions.resolveText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,30 @@ class XgboostImporterTest {
         Model model = importText(MODEL.replace("7.5", Float.toString(Math.nextUp(0x1p60f))));
         assertThat(ReferenceScorer.scoreRow(model, Map.of("age", FeatureValue.ofLongs(AGE, age))))
                 .isEqualTo(20);
+    }
+
+    @Test
+    void refusesSplitThatOnlyNullSeparatesUnlessFeatureIsNullable() {
+        String aboveMax = MODEL.replace("7.5", "10.00001");
+        String belowMin = MODEL.replace("7.5", "-9.536743E-7").replace("[0,1,1]", "[1,1,1]");
+        String infinite = MODEL.replace("7.5", "Infinity");
+        String repeated = MODEL.replace("[1,-1,-1]", "[1,3,-1,-1,-1]")
+                .replace("[2,-1,-1]", "[2,4,-1,-1,-1]")
+                .replace("[1,0,0]", "[1,1,0,0,0]")
+                .replace("7.5,10", "7.5,7.5,0,10")
+                .replace("[0,1,1]", "[1,0,0,0,0]")
+                .replace("[0,0,0]", "[]");
+        for (String model : List.of(aboveMax, belowMin, infinite, repeated)) {
+            assertRefused(model, "only missing values of feature 'age'");
+            String nullableModel = model.replace("\"age\"", "\"ctr\"");
+            assertThat(resolveText(nullableModel)).isEqualTo(importText(nullableModel));
+        }
+    }
+
+    @Test
+    void bestIterationThatDropsNoTreeNeedsNoDecision() {
+        assertThat(resolveText(MODEL.replace("{}", "{\"best_iteration\":\"0\"}")))
+                .isEqualTo(importText(MODEL));
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Floats;
 import io.trimfan.core.Json;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.Model;
 import io.trimfan.model.importer.ModelImporter;
@@ -79,7 +80,13 @@ public record ModelFixture(Path directory) {
     }
 
     public Model importModel() throws IOException {
-        return ModelImporter.importModel(readArtifact(), readCatalog());
+        return ModelImporter.importModel(readArtifact(), readCatalog(), readOptions());
+    }
+
+    /** Returns the options under which the model scores as its library did. */
+    public ImportOptions readOptions() throws IOException {
+        JsonNode options = Json.MAPPER.readTree(getExpectedFile().toFile()).get("options");
+        return options == null ? ImportOptions.DEFAULT : Json.MAPPER.treeToValue(options, ImportOptions.class);
     }
 
     public List<Map<String, FeatureValue>> readRows() throws IOException {

@@ -12,6 +12,7 @@ import io.trimfan.core.deployment.Topology;
 import io.trimfan.registry.storage.BlobStore;
 import io.trimfan.registry.storage.ClusterRecord;
 import io.trimfan.registry.storage.ModelManifest;
+import io.trimfan.registry.storage.VerificationRecord;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
@@ -33,6 +34,7 @@ final class BackupFile implements Closeable {
 
     private static final String INDEX = PREFIX + "index.json";
     private static final String CATALOG = PREFIX + "catalog.json";
+    private static final String VERIFICATIONS = PREFIX + "verifications.json";
     private static final String ARTIFACT = "artifact";
     private static final String SIGNATURE = "signature.json";
 
@@ -50,7 +52,12 @@ final class BackupFile implements Closeable {
     }
 
     /** {@code file} appears only once it is complete and on disk, and is never overwritten. */
-    static void writeFile(Path file, Index index, Catalog catalog, BiFunction<String, String, ModelArtifact> artifacts)
+    static void writeFile(
+            Path file,
+            Index index,
+            List<VerificationRecord> verifications,
+            Catalog catalog,
+            BiFunction<String, String, ModelArtifact> artifacts)
             throws IOException {
         if (Files.exists(file)) {
             throw new TrimfanException(Code.FAILED_PRECONDITION, "%s already exists and was not overwritten", file);
@@ -60,6 +67,7 @@ final class BackupFile implements Closeable {
         try (FileOutputStream output = new FileOutputStream(temporaryFile.toFile());
                 ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(output))) {
             writeEntry(zip, INDEX, Json.toBytes(index));
+            writeEntry(zip, VERIFICATIONS, Json.toBytes(verifications));
             writeEntry(zip, CATALOG, catalog.toJson());
             for (ModelManifest manifest : index.manifests()) {
                 if (manifest.blobs() != null) {
@@ -90,6 +98,13 @@ final class BackupFile implements Closeable {
         return Json.parse(readEntry(INDEX), Index.class, INDEX);
     }
 
+    /** A backup from release 0.1 has none. */
+    List<VerificationRecord> readVerifications() throws IOException {
+        return archive.getEntry(VERIFICATIONS) == null
+                ? List.of()
+                : List.of(Json.parse(readEntry(VERIFICATIONS), VerificationRecord[].class, VERIFICATIONS));
+    }
+
     Catalog readCatalog() throws IOException {
         return Catalog.parse(readEntry(CATALOG));
     }
@@ -98,7 +113,8 @@ final class BackupFile implements Closeable {
         byte[] content = readEntry(toEntryName(manifest, ARTIFACT));
         checkChecksum(BlobStore.computeSha256(content).equals(manifest.sha256()), toEntryName(manifest, ARTIFACT));
         Signature signature = Json.parse(readEntry(toEntryName(manifest, SIGNATURE)), Signature.class, SIGNATURE);
-        return new ModelArtifact(manifest.model(), manifest.version(), content, signature);
+        return new ModelArtifact(
+                manifest.model(), manifest.version(), content, signature, manifest.resolveImportOptions());
     }
 
     @Override

@@ -4,15 +4,20 @@ import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.storage.BlobStore;
 import io.trimfan.registry.storage.ModelManifest;
 import io.trimfan.registry.storage.RecordReader;
 import io.trimfan.registry.storage.RegistrySession;
+import io.trimfan.registry.storage.Transaction;
+import io.trimfan.registry.storage.VerificationRecord;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Published model versions. */
 public final class ModelAdmin {
@@ -22,11 +27,21 @@ public final class ModelAdmin {
         session = client.getSession();
     }
 
+    /** Publishes a version that has not been verified. */
+    public ModelManifest publishVersion(ModelArtifact artifact, String user) {
+        return publishVersion(artifact, 0, artifact.importOptions(), user);
+    }
+
     /**
      * Stores an immutable version. It becomes visible only once it is complete. Publishing the same content again
-     * changes nothing, except that it restores a garbage-collected version.
+     * changes nothing, except that it restores a garbage-collected version and records a first verification.
+     *
+     * @param decisions see {@link VerificationRecord}
      */
-    public ModelManifest publishVersion(ModelArtifact artifact, String user) {
+    public ModelManifest publishVersion(
+            ModelArtifact artifact, int verifiedRowCount, ImportOptions decisions, String user) {
+        VerificationRecord verification =
+                new VerificationRecord(artifact.model(), artifact.version(), verifiedRowCount, decisions);
         ModelManifest proposed = new ModelManifest(
                 artifact.model(),
                 artifact.version(),
@@ -36,12 +51,27 @@ public final class ModelAdmin {
                 artifact.signature().getFeatures().size(),
                 user,
                 Instant.now(),
+                artifact.importOptions().equals(ImportOptions.DEFAULT) ? null : artifact.importOptions(),
                 null);
         ModelManifest manifest = session.runTransaction(transaction -> {
             CatalogAdmin.checkFeaturesAvailable(transaction, artifact.signature());
-            return resolveManifest(transaction, proposed);
+            ModelManifest resolved = resolveManifest(transaction, proposed);
+            if (resolved.blobs() != null) {
+                recordVerification(transaction, verification);
+            }
+            return resolved;
         });
-        return manifest.blobs() != null ? manifest : storeArtifact(manifest, artifact);
+        return manifest.blobs() != null ? manifest : storeArtifact(manifest, artifact, verification);
+    }
+
+    public @Nullable ModelManifest findManifest(String model, String version) {
+        return session.runTransaction(transaction -> Optional.ofNullable(transaction.findManifest(model, version)))
+                .orElse(null);
+    }
+
+    /** Returns the records of those {@code manifests} that have one. */
+    public List<VerificationRecord> findVerifications(List<ModelManifest> manifests) {
+        return session.runTransaction(transaction -> transaction.findVerifications(manifests));
     }
 
     /** Returns every version, ordered by model and time of publication. */
@@ -60,7 +90,8 @@ public final class ModelAdmin {
                 .toList();
     }
 
-    ModelManifest storeArtifact(ModelManifest proposed, ModelArtifact artifact) {
+    ModelManifest storeArtifact(
+            ModelManifest proposed, ModelArtifact artifact, @Nullable VerificationRecord verification) {
         BlobStore blobStore = new BlobStore(session);
         try (BlobStore.Upload content = blobStore.uploadBlob(artifact.content());
                 BlobStore.Upload signature = blobStore.uploadBlob(Json.toBytes(artifact.signature()))) {
@@ -70,6 +101,9 @@ public final class ModelAdmin {
                     manifest = manifest.withBlobs(new ModelManifest.Blobs(
                             transaction.commitUpload(content), transaction.commitUpload(signature)));
                     transaction.putManifest(manifest);
+                }
+                if (verification != null) {
+                    recordVerification(transaction, verification);
                 }
                 return manifest;
             });
@@ -89,6 +123,26 @@ public final class ModelAdmin {
                     stored.publishedBy(),
                     stored.publishedAt());
         }
+        if (stored != null && !stored.resolveImportOptions().equals(proposed.resolveImportOptions())) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "version '%s' of model '%s' already exists with options that give other scores (%s);"
+                            + " versions are immutable, so choose a new one",
+                    stored.version(),
+                    stored.model(),
+                    stored.importOptions() == null ? "the defaults" : stored.importOptions());
+        }
         return stored == null ? proposed : stored;
+    }
+
+    /** Records the state of a new version, or the first verification of an existing one. */
+    private static void recordVerification(Transaction transaction, VerificationRecord verification) {
+        ModelManifest stored = transaction.findManifest(verification.model(), verification.version());
+        if (stored == null
+                || (verification.verifiedRowCount() > 0
+                        && transaction.findVerifications(List.of(stored)).stream()
+                                .noneMatch(previous -> previous.verifiedRowCount() > 0))) {
+            transaction.putVerification(verification);
+        }
     }
 }

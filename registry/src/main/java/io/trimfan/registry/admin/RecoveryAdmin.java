@@ -12,6 +12,7 @@ import io.trimfan.registry.storage.ModelManifest;
 import io.trimfan.registry.storage.RecordReader;
 import io.trimfan.registry.storage.RegistrySession;
 import io.trimfan.registry.storage.Transaction;
+import io.trimfan.registry.storage.VerificationRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,7 +45,12 @@ public final class RecoveryAdmin {
                 transaction.listDeployments(),
                 ModelAdmin.readManifests(transaction)));
         // The catalog only grows and artifacts are immutable, so they may be read after the index.
-        BackupFile.writeFile(file, index, new CatalogAdmin(client).getCatalog(), client::fetchArtifact);
+        BackupFile.writeFile(
+                file,
+                index,
+                new ModelAdmin(client).findVerifications(index.manifests()),
+                new CatalogAdmin(client).getCatalog(),
+                client::fetchArtifact);
         return summarizeIndex(index);
     }
 
@@ -59,13 +65,19 @@ public final class RecoveryAdmin {
             new CatalogAdmin(client).applyCatalog(backup.readCatalog());
             for (ModelManifest manifest : index.manifests()) {
                 if (manifest.blobs() != null) {
-                    new ModelAdmin(client).storeArtifact(manifest.withBlobs(null), backup.readArtifact(manifest));
+                    new ModelAdmin(client).storeArtifact(manifest.withBlobs(null), backup.readArtifact(manifest), null);
                 } else {
                     session.runTransaction(transaction -> {
                         transaction.putManifest(ModelAdmin.resolveManifest(transaction, manifest));
                         return true;
                     });
                 }
+            }
+            for (VerificationRecord verification : backup.readVerifications()) {
+                session.runTransaction(transaction -> {
+                    transaction.putVerification(verification);
+                    return true;
+                });
             }
             session.runTransaction(transaction -> {
                 checkNoDeployments(transaction);

@@ -8,6 +8,7 @@ import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.storage.RecordReader;
@@ -29,6 +30,7 @@ public final class RolloutAdmin {
 
     private final RegistrySession session;
     private final boolean isDryRun;
+    private final VersionCheck versionCheck;
 
     public RolloutAdmin(RegistryClient client) {
         this(client, false);
@@ -36,7 +38,13 @@ public final class RolloutAdmin {
 
     /** With {@code isDryRun}, each change makes its checks and returns its result but saves nothing. */
     public RolloutAdmin(RegistryClient client, boolean isDryRun) {
+        this(client, isDryRun, VersionCheck.NONE);
+    }
+
+    /** {@code versionCheck} applies to a canary, a new stable version, and a rollback to a version that is not in use. */
+    public RolloutAdmin(RegistryClient client, boolean isDryRun, VersionCheck versionCheck) {
         session = client.getSession();
+        this.versionCheck = versionCheck;
         this.isDryRun = isDryRun;
     }
 
@@ -48,13 +56,34 @@ public final class RolloutAdmin {
         return session.runTransaction(Transaction::listDeployments);
     }
 
-    /** Adds {@code partitions} to those of the model, and makes {@code version} stable on all of them. */
     public Deployment deployModel(String model, String version, Collection<String> partitions, ChangeRequest request) {
+        return deployModel(model, version, partitions, /* mayUndeployOthers= */ false, request);
+    }
+
+    /**
+     * Adds {@code partitions} to those of the model, and makes {@code version} stable on all of them.
+     *
+     * @param mayUndeployOthers whether another model may lose its last partition
+     */
+    public Deployment deployModel(
+            String model,
+            String version,
+            Collection<String> partitions,
+            boolean mayUndeployOthers,
+            ChangeRequest request) {
         return runChange(transaction -> {
             CatalogAdmin.checkFeaturesAvailable(transaction, transaction.getSignature(model, version));
             Topology topology = assignPartitions(transaction, model, partitions, request);
             checkDeployed(topology, model);
+            if (!mayUndeployOthers) {
+                checkNoneUndeployed(transaction.getTopology(), topology);
+            }
             Deployment current = transaction.findDeployment(model);
+            if (current == null
+                    || current.listVersionsInUse().isEmpty()
+                    || !current.stableVersion().equals(version)) {
+                versionCheck.checkVersion(transaction, new ModelVersion(model, version));
+            }
             Deployment deployment = current == null
                     ? Deployment.of(model, version, transaction.getCluster().epoch(), request)
                     : current.deployVersion(version, request);
@@ -83,6 +112,7 @@ public final class RolloutAdmin {
     public Deployment startCanary(String model, String version, double percent, ChangeRequest request) {
         return updateDeployment(model, (transaction, deployment) -> {
             CatalogAdmin.checkFeaturesAvailable(transaction, transaction.getSignature(model, version));
+            versionCheck.checkVersion(transaction, new ModelVersion(model, version));
             List<LeafEndpoint> leaves = readConvergence(transaction, model).leaves().stream()
                     .sorted(Comparator.comparing((RegisteredLeaf leaf) -> !leaf.isOnline())
                             .thenComparing(leaf ->
@@ -108,6 +138,7 @@ public final class RolloutAdmin {
         return updateDeployment(model, (transaction, deployment) -> {
             if (!deployment.listVersionsInUse().contains(version)) {
                 CatalogAdmin.checkFeaturesAvailable(transaction, transaction.getSignature(model, version));
+                versionCheck.checkVersion(transaction, new ModelVersion(model, version));
             }
             return deployment.rollBack(version, request.withTime(Instant.now()));
         });
@@ -163,6 +194,19 @@ public final class RolloutAdmin {
             }
         }
         return topology;
+    }
+
+    private static void checkNoneUndeployed(Topology previous, Topology topology) {
+        for (String model : previous.modelByPartition().values()) {
+            if (topology.findPartitions(model).isEmpty()) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "model '%s' serves only on %s, so this would undeploy it and end its rollback targets;"
+                                + " choose other partitions, or pass --force",
+                        model,
+                        previous.findPartitions(model));
+            }
+        }
     }
 
     private static void checkDeployed(Topology topology, String model) {

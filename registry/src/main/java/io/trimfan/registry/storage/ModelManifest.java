@@ -1,8 +1,12 @@
 package io.trimfan.registry.storage;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.deployment.ImportOptions;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A published version. It is never deleted, so a name and version can never identify other content.
  *
  * @param size the artifact's uncompressed size in bytes
+ * @param importOptions omitted for the default. Release 0.1 refuses an unknown key, so its leaves cannot load a version
+ *     whose scores depend on options that they would ignore
  * @param blobs null after garbage collection
  */
 public record ModelManifest(
@@ -21,9 +27,14 @@ public record ModelManifest(
         int featureCount,
         String publishedBy,
         Instant publishedAt,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ImportOptions importOptions,
         @Nullable Blobs blobs) {
     /** The model file, and its signature as JSON. */
     public record Blobs(Blob content, Blob signature) {}
+
+    public ImportOptions resolveImportOptions() {
+        return requireNonNullElse(importOptions, ImportOptions.DEFAULT);
+    }
 
     public Blobs requireBlobs() {
         if (blobs == null) {
@@ -38,6 +49,15 @@ public record ModelManifest(
 
     public ModelManifest withBlobs(@Nullable Blobs newBlobs) {
         return new ModelManifest(
-                model, version, sha256, size, signatureId, featureCount, publishedBy, publishedAt, newBlobs);
+                model,
+                version,
+                sha256,
+                size,
+                signatureId,
+                featureCount,
+                publishedBy,
+                publishedAt,
+                importOptions,
+                newBlobs);
     }
 }

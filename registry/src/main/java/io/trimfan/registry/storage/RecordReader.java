@@ -94,8 +94,23 @@ public sealed class RecordReader permits Transaction {
     }
 
     public ModelArtifact getArtifact(String model, String version) {
-        ModelManifest.Blobs blobs = getManifest(model, version).requireBlobs();
-        return new ModelArtifact(model, version, BlobStore.readBlob(znodes, blobs.content()), readSignature(blobs));
+        ModelManifest manifest = getManifest(model, version);
+        ModelManifest.Blobs blobs = manifest.requireBlobs();
+        return new ModelArtifact(
+                model,
+                version,
+                BlobStore.readBlob(znodes, blobs.content()),
+                readSignature(blobs),
+                manifest.resolveImportOptions());
+    }
+
+    /** Returns the records of those {@code manifests} that have one. */
+    public List<VerificationRecord> findVerifications(List<ModelManifest> manifests) {
+        return znodes.findRecords(
+                manifests.stream()
+                        .map(manifest -> RegistryPaths.toVerificationPath(manifest.model(), manifest.version()))
+                        .toList(),
+                VerificationRecord.class);
     }
 
     public List<LeafEndpoint> listEndpoints() {

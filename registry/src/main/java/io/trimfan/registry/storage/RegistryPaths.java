@@ -41,6 +41,10 @@ public final class RegistryPaths {
         return toModelPath(model) + "/" + checkName("version", version);
     }
 
+    static String toVerificationPath(String model, String version) {
+        return toManifestPath(model, version) + "/verification";
+    }
+
     public static String toLeafPath(String leafId) {
         return LEAVES + "/" + checkName("leaf ID", leafId);
     }

@@ -73,6 +73,11 @@ public final class Transaction extends RecordReader {
         putRecord(RegistryPaths.toManifestPath(manifest.model(), manifest.version()), manifest);
     }
 
+    /** The version's manifest must exist, or have been put earlier in this transaction. */
+    public void putVerification(VerificationRecord verification) {
+        putRecord(RegistryPaths.toVerificationPath(verification.model(), verification.version()), verification);
+    }
+
     public void deleteEndpoint(LeafEndpoint leaf) {
         operations.add(Op.delete(RegistryPaths.toEndpointPath(leaf), Znodes.ANY_VERSION));
     }

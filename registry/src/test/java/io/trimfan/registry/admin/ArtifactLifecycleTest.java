@@ -7,13 +7,18 @@ import static io.trimfan.registry.TestRegistry.runConcurrently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.TestRegistry;
 import io.trimfan.registry.storage.BlobStore;
+import io.trimfan.registry.storage.ModelManifest;
+import io.trimfan.registry.storage.VerificationRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ArtifactLifecycleTest {
     @RegisterExtension
     static final TestRegistry REGISTRY = new TestRegistry();
+
+    private static final ImportOptions ALL_TREES = ImportOptions.of(ImportOptions.Trees.ALL);
 
     private final RegistryClient client = REGISTRY.createCluster();
     private final ModelAdmin admin = new ModelAdmin(client);
@@ -103,6 +110,51 @@ class ArtifactLifecycleTest {
         assertThatThrownBy(() -> restored.fetchArtifact("click", "1")).hasMessageContaining("garbage-collected");
         assertThat(new CatalogAdmin(restored).listRetiredFeatures()).containsExactly("age");
         assertThat(new RolloutAdmin(restored).getDeployment("click").history()).hasSize(2);
+    }
+
+    @Test
+    void manifestHasKeyUnknownToRelease01OnlyIfScoresDependOnIt() {
+        List<String> releasedKeys = List.of(
+                "model",
+                "version",
+                "sha256",
+                "size",
+                "signature_id",
+                "feature_count",
+                "published_by",
+                "published_at",
+                "blobs");
+        JsonNode plain = Json.MAPPER.valueToTree(admin.publishVersion(createArtifact("3", CTR), 40, ALL_TREES, "ada"));
+        assertThat(plain.fieldNames()).toIterable().containsExactlyElementsOf(releasedKeys);
+        JsonNode withOptions = Json.MAPPER.valueToTree(publishWithOptions("4"));
+        assertThat(withOptions.at("/import_options/trees").asText()).isEqualTo("all");
+    }
+
+    @Test
+    void optionsAndVerificationSurviveCollectionAndRestore(@TempDir Path directory) throws IOException {
+        publishWithOptions("3");
+        assertThat(collector.collectGarbage(0).collectedVersions()).contains(new ModelVersion("click", "3"));
+        assertThatThrownBy(() -> admin.publishVersion(createArtifact("3", CTR), "bob"))
+                .hasMessageContaining("options that give other scores (--trees=all)");
+        ModelManifest manifest = publishWithOptions("3");
+        Path file = directory.resolve("backup.zip");
+        new RecoveryAdmin(client).createBackup(file);
+
+        REGISTRY.selectNewChroot();
+        RegistryClient restored = REGISTRY.connectClient();
+        new RecoveryAdmin(restored).restoreBackup(file);
+        assertThat(restored.fetchArtifact("click", "3").importOptions()).isEqualTo(ALL_TREES);
+        assertThat(new ModelAdmin(restored).findVerifications(List.of(manifest)))
+                .containsExactly(new VerificationRecord("click", "3", 40, ALL_TREES));
+    }
+
+    private ModelManifest publishWithOptions(String version) {
+        ModelArtifact artifact = createArtifact(version, CTR);
+        return admin.publishVersion(
+                new ModelArtifact("click", version, artifact.content(), artifact.signature(), ALL_TREES),
+                40,
+                ALL_TREES,
+                "ada");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Floats;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.model.testing.ModelFixture;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +91,20 @@ class LiveFixtureTest {
         Path modelFile = Files.writeString(directory.resolve("model"), artifact, ISO_8859_1);
         String version = fixture.toString().replace('/', '-');
 
-        JsonNode scores = deployAndScore(modelFile, version, dataSet.candidateIds(), /* debug= */ false)
+        Path rowsFile = Files.writeString(
+                directory.resolve("rows"), dataSet.renameFeatures(Files.readString(fixture.getRowsFile())));
+
+        cluster.runCommand(
+                "model",
+                "publish",
+                "fixture",
+                modelFile,
+                "--version",
+                version,
+                "--verify",
+                rowsFile,
+                fixture.getExpectedFile());
+        JsonNode scores = deployAndScore(version, dataSet.candidateIds(), /* debug= */ false)
                 .at("/results/0/scores");
 
         fixture.assertPredictions(toFloats(scores));
@@ -105,11 +120,13 @@ class LiveFixtureTest {
     }
 
     @Test
-    void debugInputsReproduceScoredAndUnscoredCandidates() {
+    void debugInputsReproduceScoredAndUnscoredCandidates() throws IOException {
         List<String> knownIds =
                 dataSetByDirectory.get(SAMPLE_FIXTURE.getDataDirectory()).candidateIds();
         List<String> candidateIds = List.of(knownIds.getFirst(), "-1", knownIds.getLast());
-        JsonNode response = deployAndScore(SAMPLE_FIXTURE.getModelFile(), "debug", candidateIds, /* debug= */ true);
+        cluster.runCommand(
+                "model", "publish", "fixture", SAMPLE_FIXTURE.getModelFile(), "--version=debug", "--no-verify");
+        JsonNode response = deployAndScore("debug", candidateIds, /* debug= */ true);
         String rows = response.get("debug_inputs")
                 .valueStream()
                 .map(JsonNode::toString)
@@ -140,9 +157,16 @@ class LiveFixtureTest {
                 .assertFailure("missing from the catalog: 'height'");
     }
 
-    private static JsonNode deployAndScore(Path modelFile, String version, List<String> candidateIds, boolean debug) {
-        cluster.runCommand("model", "publish", "fixture", modelFile, "--version", version);
-        cluster.runCommand("model", "deploy", "fixture", "--version", version, "--partitions=p0", "--force");
+    private static JsonNode deployAndScore(String version, List<String> candidateIds, boolean debug) {
+        cluster.runCommand(
+                "model",
+                "deploy",
+                "fixture",
+                "--version",
+                version,
+                "--partitions=p0",
+                "--force",
+                "--allow-category-mismatch=media_code");
         String request = "{\"user_id\":1,\"candidate_ids\":%s,\"deadline_ms\":10000,\"debug\":%s}"
                 .formatted(candidateIds, debug);
         return await().atMost(TestCluster.TIMEOUT)
@@ -165,25 +189,23 @@ class LiveFixtureTest {
                 SAMPLE_FIXTURE.getExpectedFile());
     }
 
-    private static JsonNode inspectModel(ModelFixture fixture) {
-        return Cli.runCommand(
-                        "model", "inspect", fixture.getModelFile(), "--catalog", fixture.getCatalogFile(), "--json")
-                .assertSuccess()
-                .parseJson();
+    private static JsonNode inspectModel(ModelFixture fixture) throws IOException {
+        return runOffline("inspect", fixture);
     }
 
-    private static JsonNode scoreOffline(ModelFixture fixture, Path rowsFile, boolean raw) {
-        return Cli.runCommand(
-                        "model",
-                        "score",
-                        fixture.getModelFile(),
-                        "--catalog=" + fixture.getCatalogFile(),
-                        "--input=" + rowsFile,
-                        "--raw=" + raw,
-                        "--json")
-                .assertSuccess()
-                .parseJson()
+    private static JsonNode scoreOffline(ModelFixture fixture, Path rowsFile, boolean raw) throws IOException {
+        return runOffline("score", fixture, "--input=" + rowsFile, "--raw=" + raw)
                 .get("scores");
+    }
+
+    private static JsonNode runOffline(String command, ModelFixture fixture, String... flags) throws IOException {
+        List<Object> arguments = new ArrayList<>(
+                List.of("model", command, fixture.getModelFile(), "--catalog", fixture.getCatalogFile(), "--json"));
+        arguments.addAll(List.of(flags));
+        arguments.addAll(Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToList(fixture.readOptions().toString()));
+        return Cli.runCommand(arguments.toArray()).assertSuccess().parseJson();
     }
 
     private static float[] toFloats(JsonNode scores) {

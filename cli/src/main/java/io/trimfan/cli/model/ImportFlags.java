@@ -1,0 +1,35 @@
+package io.trimfan.cli.model;
+
+import io.trimfan.core.deployment.ImportOptions;
+import io.trimfan.core.deployment.ImportOptions.Trees;
+import io.trimfan.core.deployment.ImportOptions.Zeros;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The mixin that decides what a model file leaves ambiguous. */
+final class ImportFlags {
+    @Option(
+            names = "--trees",
+            paramLabel = "best|all",
+            description = "XGBoost: use the trees up to best_iteration, or all of them.")
+    private @Nullable Trees trees;
+
+    @Option(
+            names = "--zeros",
+            paramLabel = "value|missing",
+            description = "XGBoost: whether training read 0 as a value, or as missing (a sparse matrix, missing=0).")
+    private @Nullable Zeros zeros;
+
+    @Option(
+            names = "--category-columns",
+            split = ",",
+            paramLabel = "COLUMN",
+            description = "LightGBM: the training columns of dtype 'category', in order. '-' stands for one whose"
+                    + " list does not affect scores, or for none.")
+    private @Nullable List<String> categoryColumns;
+
+    ImportOptions toOptions() {
+        return new ImportOptions(trees, zeros, categoryColumns);
+    }
+}
