@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
-/** Controls the process of one node. Its PID file is the only state, so any launcher can control it. Thread-safe. */
+/** Controls the process of one node. Its only state is in files, so any launcher can control it. Thread-safe. */
 final class NodeProcess {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
@@ -81,26 +81,33 @@ final class NodeProcess {
 
     /** Sends SIGTERM, on which a node drains, and SIGKILL if it has not exited within the timeout. */
     void stop() {
-        findProcess().ifPresent(ProcessHandle::destroy);
+        Optional<ProcessIdentity> identity = readIdentity();
+        identity.flatMap(ProcessIdentity::findProcess).ifPresent(ProcessHandle::destroy);
         sendSignal("CONT");
-        if (!waitUntil(() -> !isRunning(), STOP_TIMEOUT)) {
+        if (!waitUntilExited(identity)) {
             kill();
         }
     }
 
     /** Sends SIGKILL and returns once the process has exited. */
     synchronized void kill() {
-        findProcess().ifPresent(process -> {
+        Optional<ProcessIdentity> identity = readIdentity();
+        identity.flatMap(ProcessIdentity::findProcess).ifPresent(process -> {
             // Valkey forks to rewrite its append-only file.
             List<ProcessHandle> children =
                     node.role() == NodeRole.FEATURE_STORE ? process.children().toList() : List.of();
             process.destroyForcibly();
             children.forEach(ProcessHandle::destroyForcibly);
-            if (!waitUntil(() -> !isRunning(), STOP_TIMEOUT)) {
+            if (!waitUntilExited(identity)) {
                 throw new TrimfanException(
                         Code.DEADLINE_EXCEEDED, "%s (pid %d) still runs after SIGKILL", node.id(), process.pid());
             }
         });
+    }
+
+    // Keeps one identity, because a search by log file misses an exiting process before its sockets are closed.
+    private static boolean waitUntilExited(Optional<ProcessIdentity> identity) {
+        return waitUntil(() -> identity.flatMap(ProcessIdentity::findProcess).isEmpty(), STOP_TIMEOUT);
     }
 
     /** Sends a signal that {@link ProcessHandle} cannot send. Does nothing if the process has exited. */
@@ -116,7 +123,12 @@ final class NodeProcess {
 
     /** Returns the node's latest process, which may have exited. */
     Optional<ProcessIdentity> readIdentity() {
-        return Files.exists(pidFile) ? Optional.of(YamlFiles.read(pidFile, ProcessIdentity.class)) : Optional.empty();
+        try {
+            return Optional.of(YamlFiles.read(pidFile, ProcessIdentity.class));
+        } catch (TrimfanException | UncheckedIOException _) {
+            // The PID file is missing or damaged. The node may still run, and must not be left behind or started twice.
+            return ProcessIdentity.findByLogFile(logFile);
+        }
     }
 
     private Optional<ProcessHandle> findProcess() {

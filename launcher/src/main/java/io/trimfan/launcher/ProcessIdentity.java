@@ -3,11 +3,13 @@ package io.trimfan.launcher;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
+import io.trimfan.core.TrimfanException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Identifies one process even after its PID is reused or the machine restarts.
@@ -21,8 +23,50 @@ record ProcessIdentity(long pid, String startTime) {
     private static final int THREAD_COUNT_FIELD = 17;
     private static final int START_TIME_FIELD = 19;
 
+    private static final String EXITED = "exited";
+    private static final Pattern START_TIME = Pattern.compile("[-0-9a-f]{36}\\+\\d+|" + EXITED);
+
+    ProcessIdentity {
+        if (pid <= 0 || !START_TIME.matcher(String.valueOf(startTime)).matches()) {
+            throw TrimfanException.invalidArgument("pid=%d and start_time=%s identify no process", pid, startTime);
+        }
+    }
+
+    /** Finds the process that runs with the standard streams of a node whose log is {@code logFile}. */
+    static Optional<ProcessIdentity> findByLogFile(Path logFile) {
+        String logPath;
+        try {
+            logPath = logFile.toRealPath().toString();
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+        // A child, such as the one that rewrites Valkey's append-only file, inherits the streams.
+        return ProcessHandle.allProcesses()
+                .filter(process -> hasNodeStreams(process, logPath))
+                .filter(process -> process.parent()
+                        .filter(parent -> hasNodeStreams(parent, logPath))
+                        .isEmpty())
+                .findFirst()
+                .map(process -> of(process.pid()));
+    }
+
+    private static boolean hasNodeStreams(ProcessHandle process, String logPath) {
+        Path descriptors = Path.of("/proc", Long.toString(process.pid()), "fd");
+        try {
+            return Files.readSymbolicLink(descriptors.resolve("1")).toString().equals(logPath)
+                    && Files.readSymbolicLink(descriptors.resolve("2"))
+                            .toString()
+                            .equals(logPath)
+                    && Files.readSymbolicLink(descriptors.resolve("0"))
+                            .toString()
+                            .equals("/dev/null");
+        } catch (IOException _) {
+            return false; // The process has exited, or belongs to another user.
+        }
+    }
+
     static ProcessIdentity of(long pid) {
-        return new ProcessIdentity(pid, readStartTime(pid).orElse("exited"));
+        return new ProcessIdentity(pid, readStartTime(pid).orElse(EXITED));
     }
 
     /** Returns the process unless it has exited. */

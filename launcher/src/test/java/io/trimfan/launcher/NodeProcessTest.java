@@ -3,11 +3,15 @@ package io.trimfan.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeProcessTest {
     private ClusterDirectory directory;
@@ -35,6 +39,33 @@ class NodeProcessTest {
             assertThat(ProcessIdentity.of(unrelated.pid()).findProcess()).isPresent();
         } finally {
             unrelated.destroyForcibly();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\0\0\0\0", "pid: 1", "pid: 1\nstart_time: \"3f", "pid: 1\nstart_time: 3f", "1234"})
+    void nodeWithDamagedPidFileIsFoundStoppedAndRestarted(String content) throws IOException {
+        Path pidFile = directory.getPidFile("p0-0");
+        node.start(List.of("sleep", "600"), false);
+        ProcessIdentity first = node.readIdentity().orElseThrow();
+        Process logReader = Processes.startAttached(new ProcessBuilder("sleep", "600")
+                .redirectInput(directory.getLogFile("p0-0").toFile()));
+        try {
+            Files.writeString(pidFile, content);
+
+            node.start(List.of("sleep", "600"), false);
+            assertThat(node.readIdentity()).contains(first);
+            node.stop();
+            assertThat(first.findProcess()).isEmpty();
+            assertThat(node.isRunning()).isFalse();
+            assertThat(logReader.isAlive()).isTrue();
+
+            node.start(List.of("sleep", "600"), false);
+            assertThat(YamlFiles.read(pidFile, ProcessIdentity.class).findProcess())
+                    .isPresent();
+        } finally {
+            node.kill();
+            logReader.destroyForcibly();
         }
     }
 
