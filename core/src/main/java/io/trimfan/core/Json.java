@@ -7,8 +7,6 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.exc.InvalidNullException;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.io.IOException;
@@ -21,6 +19,7 @@ public final class Json {
             .addModule(new JavaTimeModule())
             .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
 
@@ -58,17 +57,9 @@ public final class Json {
     /** Returns the cause and location of a parse error, without class names. */
     public static String describeError(IOException error) {
         if (!(error instanceof JsonProcessingException parseError)) {
-            return error.toString();
+            return String.valueOf(error.getMessage());
         }
-        String cause = parseError.getOriginalMessage();
-        if (error.getCause() instanceof TrimfanException invalidValue) {
-            cause = String.valueOf(invalidValue.getMessage());
-        } else if (error instanceof UnrecognizedPropertyException unknown) {
-            cause = "unknown key '%s', expected one of %s"
-                    .formatted(unknown.getPropertyName(), unknown.getKnownPropertyIds());
-        } else if (error instanceof InvalidNullException invalidNull && invalidNull.getPropertyName() != null) {
-            cause = "key '%s' is missing or holds null".formatted(invalidNull.getPropertyName());
-        }
+        String cause = JsonErrors.describeCause(parseError);
         JsonLocation location = parseError.getLocation();
         return location == null
                 ? cause

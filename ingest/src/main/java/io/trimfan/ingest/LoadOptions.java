@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * What a load writes, and what it tolerates.
  *
- * @param groupNames the groups to replace; may be empty if the scope has only one
+ * @param groupNames the groups to replace; if empty, the scope's implicit group
  * @param ignoreUnknownKeys whether a JSON line may have keys that are not features of the scope
  * @param maxErrorCount how many invalid rows are skipped; the next one stops the load
  */

@@ -110,6 +110,14 @@ final class LoadSchema implements ColumnResolver {
                     "key '%.300s' is not a %s feature in the catalog; --ignore-unknown-keys skips it",
                     name, options.scope());
         }
+        // Without --group, a file that is meant for another group would set the implicit group's values to null.
+        if (feature != null
+                && !slotsByName.containsKey(resolvedName)
+                && options.groupNames().isEmpty()
+                && !options.ignoreUnknownKeys()) {
+            throw invalidArgument(
+                    "key '%s' is in group '%s'; name the groups to write with --group", name, feature.group());
+        }
         return findSlot(resolvedName);
     }
 

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.ingest.file.RowError;
 import java.io.IOException;
@@ -70,6 +71,19 @@ class FeatureLoaderTest {
         assertThat(summary.writtenRowCount()).isEqualTo(60_002);
         assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 3));
         assertThat(load.progressFractions).hasSizeGreaterThan(3).isSorted().endsWith(1.0);
+    }
+
+    @Test
+    void loadWithoutGroupKeepsWritingTheFirstGroup() throws IOException {
+        load.features = List.of(CTR.withGroup("engagement"));
+        load.addedGroups = Catalog.of(List.of(AGE));
+
+        assertThat(load.loadText("id,ctr_7d,age\n1,0.25,3").ignoredColumns()).containsExactly("age");
+        assertThat(load.loadText("{\"id\":2}").error()).isNull();
+        assertThat(load.loadText("{\"id\":1,\"age\":3}").error()).contains("'age' is in group 'default'", "--group");
+
+        assertThat(load.fetchValues(1)).isEqualTo(Map.of("ctr_7d", FeatureValue.ofDoubles(CTR, 0.25)));
+        assertThat(load.fetchValues(2)).isEqualTo(Map.of("ctr_7d", FeatureValue.NULL));
     }
 
     @Test

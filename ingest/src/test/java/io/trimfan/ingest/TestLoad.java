@@ -38,6 +38,7 @@ final class TestLoad implements LoadListener, AutoCloseable {
     final List<RowError> skippedRows = new ArrayList<>();
     final List<Double> progressFractions = new ArrayList<>();
     List<Feature> features = List.of(CTR, AGE, TAGS);
+    Catalog addedGroups = Catalog.EMPTY;
     List<String> groupNames = List.of();
     ReadOptions readOptions = ReadOptions.DEFAULT;
     boolean ignoreUnknownKeys;
@@ -77,7 +78,7 @@ final class TestLoad implements LoadListener, AutoCloseable {
 
     LoadSummary loadFile(Path file, FeatureStore target) throws IOException {
         LoadOptions options = new LoadOptions(CANDIDATE, groupNames, readOptions, ignoreUnknownKeys, maxErrorCount);
-        return FeatureLoader.loadFiles(List.of(file), Catalog.of(features), options, target, this);
+        return FeatureLoader.loadFiles(List.of(file), Catalog.of(features).merge(addedGroups), options, target, this);
     }
 
     Map<String, FeatureValue> fetchValues(long id) {

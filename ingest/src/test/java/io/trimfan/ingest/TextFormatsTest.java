@@ -123,6 +123,8 @@ class TextFormatsTest {
                 arguments("value '-1.250' of 'ctr_7d' is ambiguous", "id\tctr_7d\tage\ttags\n1\t-1.250\t1\t"),
                 arguments("line 2: the row has 5 columns, and the header has 4", HEADER + "1,0,5,1,"),
                 arguments("line 2 is not valid CSV", HEADER + "1,\"0.5,1,\n2,,1,\n"),
+                arguments("may have lost digits", HEADER + "1,,1,[1.23457E+18]"),
+                arguments("may have lost digits", "{\"id\":1,\"age\":1,\"tags\":[1.2345678901234568e+18]}"),
                 arguments("missing: [ctr_7d, tags]", "id,age\n1,1"),
                 arguments("columns 'age' and 'age' both supply", "id,ctr_7d,age,tags,age\n"),
                 arguments("--id-column", "post_id,ctr_7d,age,tags\n"),
@@ -193,7 +195,7 @@ class TextFormatsTest {
                 assertThat(error)
                         .as(text.toString())
                         .startsWith(file.toString())
-                        .doesNotContain("Exception");
+                        .doesNotContain("Exception", "`", "Feature");
             }
         }
     }

@@ -2,11 +2,13 @@ package io.trimfan.launcher;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import io.trimfan.core.Json;
+import io.trimfan.core.JsonErrors;
 import io.trimfan.core.TrimfanException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,9 +31,14 @@ public final class YamlFiles {
     public static <T> T read(Path file, Class<T> type) {
         try {
             JsonNode tree = MAPPER.readTree(Files.readAllBytes(file));
-            return Json.parse(Json.toBytes(tree), type, file.toString());
+            if (tree.isNull() || tree.isMissingNode()) {
+                throw TrimfanException.invalidArgument("%s is empty", file);
+            }
+            return Json.MAPPER.treeToValue(tree, type);
+        } catch (JsonMappingException e) {
+            throw TrimfanException.invalidArgument("%s is invalid: %s", file, JsonErrors.describeCause(e));
         } catch (JsonProcessingException e) {
-            throw TrimfanException.invalidArgument("%s is not valid YAML: %s", file, e.getOriginalMessage());
+            throw TrimfanException.invalidArgument("%s is not valid YAML: %s", file, JsonErrors.describeCause(e));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -11,6 +11,7 @@ import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.Processes;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -67,6 +68,16 @@ class ClusterLifecycleTest {
             runClusterCommand("restart", "--node=p0-0").assertSuccess();
             assertThat(processes.isReady("p0-0")).isTrue();
 
+            cluster.runCommand("catalog", "apply", cluster.writeFile("geo.json", """
+                    {"features":[{"name":"country","scope":"user","type":"int32","group":"geo"}]}"""));
+            cluster.runCommand("features", "load", "--scope=user", cluster.writeFile("users.csv", "id,age\n42,30"));
+
+            Files.writeString(directory.resolve("state/r0.pid"), "");
+            assertThat(runClusterCommand("status", "--json")
+                            .assertSuccess()
+                            .parseJson()
+                            .findValuesAsText("running"))
+                    .containsOnly("true");
             processes.pauseNode("registry-1");
             runClusterCommand("stop").assertSuccess();
             assertThat(processes.getNodes()).noneMatch(node -> processes.isRunning(node.id()));

@@ -41,7 +41,7 @@ final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--group",
             paramLabel = "GROUP",
-            description = "A group to write. Repeatable; required if the scope has more than one.")
+            description = "A group to write. Repeatable. Default: the group that is or once was the scope's only one.")
     private List<String> groupNames = new ArrayList<>();
 
     @Option(

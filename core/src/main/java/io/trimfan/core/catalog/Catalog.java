@@ -10,6 +10,8 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,20 +25,27 @@ public final class Catalog {
             @Nullable List<Feature> features,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-            List<ColdStartRow.Document> coldStart) {}
+            List<ColdStartRow.Document> coldStart,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+            Map<Scope, String> implicitGroups) {}
 
     private final Signature unionSignature;
     private final List<FeatureGroup> groups;
     private final List<ColdStartRow> coldStartRows;
 
-    private Catalog(Signature unionSignature, List<ColdStartRow> coldStartRows) {
+    /** For scopes with several groups; see {@link #findImplicitGroup}. */
+    private final Map<Scope, String> implicitGroupNames;
+
+    private Catalog(Signature unionSignature, List<ColdStartRow> coldStartRows, Map<Scope, String> implicitGroupNames) {
+        this.implicitGroupNames = implicitGroupNames;
         this.coldStartRows = coldStartRows;
         this.unionSignature = unionSignature;
         groups = unionSignature.getGroups();
     }
 
     public static Catalog of(Collection<Feature> features) {
-        return new Catalog(Signature.of(features), List.of());
+        return new Catalog(Signature.of(features), List.of(), Map.of());
     }
 
     public static Catalog parse(byte[] json) {
@@ -45,7 +54,7 @@ public final class Catalog {
         if (features == null || features.contains(null)) {
             throw invalidArgument("catalog requires the key 'features' with an array of feature definitions");
         }
-        Catalog catalog = of(features);
+        Catalog catalog = of(features).withImplicitGroups(requireNonNullElse(document.implicitGroups(), Map.of()));
         List<ColdStartRow.Document> rows = requireNonNullElse(document.coldStart(), List.of());
         return catalog.withColdStartRows(
                 rows.stream().map(row -> ColdStartRow.parse(row, catalog)).toList());
@@ -54,7 +63,8 @@ public final class Catalog {
     public byte[] toJson() {
         return Json.toBytes(new Document(
                 getFeatures(),
-                coldStartRows.stream().map(ColdStartRow::toDocument).toList()));
+                coldStartRows.stream().map(ColdStartRow::toDocument).toList(),
+                implicitGroupNames));
     }
 
     /** Returns the signature of an untrimmed payload. */
@@ -78,16 +88,20 @@ public final class Catalog {
         return groups.stream().filter(group -> group.scope() == scope).toList();
     }
 
-    /** Returns the groups that a write replaces. {@code names} may be empty if the scope has only one group. */
+    /** Returns the groups that a write replaces. Empty {@code names} select the {@link #findImplicitGroup implicit group}. */
     public List<FeatureGroup> selectGroups(Scope scope, Collection<String> names) {
         List<FeatureGroup> scopeGroups = getGroups(scope);
         List<String> knownNames = scopeGroups.stream().map(FeatureGroup::name).toList();
         if (knownNames.isEmpty()) {
             throw invalidArgument("the catalog has no %s features", scope);
         }
-        if (names.isEmpty() && knownNames.size() > 1) {
-            throw invalidArgument(
-                    "scope %s has the groups %s, so the groups to write must be named", scope, knownNames);
+        if (names.isEmpty()) {
+            FeatureGroup implicitGroup = findImplicitGroup(scope);
+            if (implicitGroup == null) {
+                throw invalidArgument(
+                        "scope %s has the groups %s, so the groups to write must be named", scope, knownNames);
+            }
+            return List.of(implicitGroup);
         }
         for (String name : names) {
             if (!knownNames.contains(name)) {
@@ -95,8 +109,53 @@ public final class Catalog {
             }
         }
         return scopeGroups.stream()
-                .filter(group -> names.isEmpty() || names.contains(group.name()))
+                .filter(group -> names.contains(group.name()))
                 .toList();
+    }
+
+    /**
+     * Returns the group of a write that names none: the scope's only group, also after others have joined it, so that
+     * existing writers keep working. A write's features cannot show the group, since nulls may be omitted.
+     */
+    public @Nullable FeatureGroup findImplicitGroup(Scope scope) {
+        String name = implicitGroupNames.get(scope);
+        if (name != null) {
+            return findGroup(scope, name);
+        }
+        List<FeatureGroup> scopeGroups = getGroups(scope);
+        return scopeGroups.size() == 1 ? scopeGroups.getFirst() : null;
+    }
+
+    private Catalog withImplicitGroups(Map<Scope, String> names) {
+        Map<Scope, String> retainedNames = new EnumMap<>(Scope.class);
+        names.forEach((scope, name) -> {
+            if (!scope.isStored() || findGroup(scope, name) == null) {
+                throw invalidArgument(
+                        "implicit_groups names the %s group '%.300s', expected a user or candidate group of the file",
+                        scope, name);
+            }
+            if (getGroups(scope).size() > 1) {
+                retainedNames.put(scope, name);
+            }
+        });
+        return new Catalog(unionSignature, coldStartRows, retainedNames);
+    }
+
+    private Map<Scope, String> mergeImplicitGroups(Catalog additions) {
+        Map<Scope, String> names = new HashMap<>(additions.implicitGroupNames);
+        for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
+            FeatureGroup group = findImplicitGroup(scope);
+            if (group != null
+                    && !names.computeIfAbsent(scope, _ -> group.name()).equals(group.name())) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "the implicit %s group cannot change from '%s' to '%s'",
+                        scope,
+                        group.name(),
+                        names.get(scope));
+            }
+        }
+        return names;
     }
 
     public @Nullable FeatureGroup findGroup(Scope scope, String name) {
@@ -133,7 +192,7 @@ public final class Catalog {
                         group.name());
             }
         }
-        return new Catalog(unionSignature, List.copyOf(merged.values()));
+        return new Catalog(unionSignature, List.copyOf(merged.values()), implicitGroupNames);
     }
 
     /** Returns this catalog plus the new groups and cold-start rows of {@code additions}. Refuses any other change. */
@@ -171,6 +230,9 @@ public final class Catalog {
                         group.features().size());
             }
         }
-        return of(merged).withColdStartRows(coldStartRows).withColdStartRows(additions.coldStartRows);
+        return of(merged)
+                .withImplicitGroups(mergeImplicitGroups(additions))
+                .withColdStartRows(coldStartRows)
+                .withColdStartRows(additions.coldStartRows);
     }
 }

@@ -82,10 +82,22 @@ public final class ElementCodec {
         try {
             return feature.type().isFloatingPoint()
                     ? encodeDouble(feature, Double.parseDouble(text))
-                    : encodeLong(feature, new BigDecimal(text).longValueExact());
+                    : encodeLong(feature, parseInteger(feature, text));
         } catch (NumberFormatException | ArithmeticException e) {
             throw createRangeError(feature, "'" + text + "'");
         }
+    }
+
+    private static long parseInteger(Feature feature, String text) {
+        BigDecimal value = new BigDecimal(text);
+        long integer = value.longValueExact();
+        if (IntegerText.mayBeRounded(text, value)) {
+            throw invalidArgument(
+                    "value '%.100s' of feature '%s' is a floating-point number that may have lost digits; export the"
+                            + " column from its source as integers, with every digit and no point or exponent",
+                    text, feature.name());
+        }
+        return integer;
     }
 
     /** Whether {@code value} stands for null: only a NaN in a nullable scalar does. */

@@ -89,6 +89,30 @@ class CatalogTest implements FeatureProviders {
         assertThatThrownBy(() -> merged.merge(changed)).hasMessageContaining("different cold-start row");
     }
 
+    @Test
+    void onlyGroupStaysImplicitWhenOthersAreAdded() {
+        Catalog first = Catalog.of(List.of(AGE.withGroup("profile")));
+        Catalog merged = Catalog.EMPTY.merge(first).merge(Catalog.of(List.of(CTR)));
+        Catalog stored = Catalog.parse(merged.toJson())
+                .merge(Catalog.of(List.of(
+                        Feature.of("country", Scope.USER, ValueType.INT32).withGroup("geo"))));
+        Catalog restored = Catalog.EMPTY.merge(Catalog.parse(stored.toJson()));
+
+        assertThat(restored.selectGroups(Scope.USER, List.of())).isEqualTo(first.getGroups());
+        assertThat(new String(first.merge(first).toJson(), UTF_8)).doesNotContain("implicit_groups");
+        Catalog changed = Catalog.parse(new String(stored.toJson(), UTF_8)
+                .replace("\"user\":\"profile\"", "\"user\":\"geo\"")
+                .getBytes(UTF_8));
+        assertThatThrownBy(() -> stored.merge(changed)).hasMessageContaining("cannot change from 'profile' to 'geo'");
+    }
+
+    @Test
+    void groupsThatAreAddedTogetherMustBeNamed() {
+        Catalog catalog = Catalog.EMPTY.merge(Catalog.of(List.of(AGE.withGroup("profile"), CTR)));
+
+        assertThatThrownBy(() -> catalog.selectGroups(Scope.USER, List.of())).hasMessageContaining("must be named");
+    }
+
     private static Catalog mergeFeatures(Feature... features) {
         return CATALOG.merge(Catalog.of(List.of(features)));
     }

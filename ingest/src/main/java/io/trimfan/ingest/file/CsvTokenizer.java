@@ -8,6 +8,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import com.google.common.base.CharMatcher;
+import io.trimfan.core.JsonErrors;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ final class CsvTokenizer {
             }
             return null;
         } catch (JsonProcessingException e) {
-            throw invalidArgument("the row on line %d is not valid CSV: %s", lineNumber, e.getOriginalMessage());
+            throw invalidArgument("the row on line %d is not valid CSV: %s", lineNumber, JsonErrors.describeCause(e));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.trimfan.ingest.file;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
@@ -81,8 +82,10 @@ public final class FeatureFiles {
     /** Returns the error for a file that cannot be read any further. */
     public static TrimfanException createReadError(Path file, Exception failure) {
         Throwable root = Throwables.getRootCause(failure);
-        String cause =
-                root instanceof TrimfanException ? root.getMessage() : "the file is corrupt or unreadable: " + root;
+        String cause = root instanceof TrimfanException
+                ? root.getMessage()
+                : "the file is corrupt or unreadable: "
+                        + requireNonNullElse(root.getMessage(), "its content is incomplete");
         return new TrimfanException(TrimfanException.Code.INVALID_ARGUMENT, failure, "%s: %s", file, cause);
     }
 }

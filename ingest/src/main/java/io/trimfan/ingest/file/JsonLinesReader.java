@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import io.trimfan.core.JsonErrors;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Feature;
 import java.io.IOException;
@@ -85,7 +86,8 @@ final class JsonLinesReader implements FeatureFileReader {
                 sink.rejectRow(RowError.ofLine(file, lineNumber, line.length() + 1, NOT_ONE_OBJECT));
             } catch (JsonProcessingException e) {
                 int column = parser.currentLocation().getColumnNr();
-                sink.rejectRow(RowError.ofLine(file, lineNumber, column, "invalid JSON: " + e.getOriginalMessage()));
+                sink.rejectRow(
+                        RowError.ofLine(file, lineNumber, column, "invalid JSON: " + JsonErrors.describeCause(e)));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.trimfan.core.Json;
+import io.trimfan.core.JsonErrors;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
@@ -47,7 +48,7 @@ public final class InputRows {
             } catch (TrimfanException | JsonProcessingException e) {
                 JsonLocation location = parser.currentTokenLocation();
                 String cause = e instanceof JsonProcessingException syntaxError
-                        ? syntaxError.getOriginalMessage()
+                        ? JsonErrors.describeCause(syntaxError)
                         : e.getMessage();
                 throw invalidArgument("%s:%d:%d: %s", file, location.getLineNr(), location.getColumnNr(), cause);
             }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.core.Json;
+import io.trimfan.core.JsonErrors;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
@@ -90,7 +91,7 @@ public final class ScoreVerifier {
                 }
             }
         } catch (JsonProcessingException e) {
-            throw invalidArgument("%s is invalid: %s", file, e.getOriginalMessage());
+            throw invalidArgument("%s is invalid: %s", file, JsonErrors.describeCause(e));
         }
         return scores.build().toArray();
     }

@@ -33,7 +33,7 @@ final class WriteBatch {
     private final List<GroupWriter> writers;
     private final List<EntityWrite> writes = new ArrayList<>();
 
-    /** {@code groupNames} may be empty if {@code scope} has only one group. */
+    /** Empty {@code groupNames} select the implicit group of {@code scope}. */
     WriteBatch(Catalog catalog, Scope scope, List<String> groupNames) {
         ApiLimits.checkCount("groups", groupNames.size(), ApiLimits.MAX_NAME_COUNT);
         this.scope = scope;

@@ -12,10 +12,14 @@ import io.trimfan.api.v1.EntityScope;
 import io.trimfan.api.v1.FeaturesGrpc;
 import io.trimfan.api.v1.WriteFeaturesRequest;
 import io.trimfan.api.v1.WriteFeaturesResponse;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +81,30 @@ class FeatureWriteApiTest extends AbstractApiTest {
                 "'age' is missing");
 
         assertThat(fetchRows(Scope.USER, 1, 2)).containsOnlyNulls();
+    }
+
+    @Test
+    void writersThatOmitGroupsKeepWorkingAfterAGroupIsAdded() throws IOException {
+        Feature country = Feature.of("country", Scope.USER, ValueType.INT32).withGroup("geo");
+        api.service.catalog = api.service.catalog.merge(Catalog.of(List.of(country)));
+
+        api.postJson("/v1/features/write", """
+                {"scope":"user","rows":[{"id":1,"age":20}]}
+                """);
+        FeaturesGrpc.newBlockingStub(api.channel).writeFeatures(TextFormat.parse("""
+                scope: ENTITY_SCOPE_USER ids: 2 features { key: "age" value { ints: 20 } }
+                """, WriteFeaturesRequest.class));
+
+        assertThat(fetchRows(Scope.USER, 1, 2))
+                .allSatisfy(
+                        row -> assertThat(row.toValues().get("age").getLong(0)).isEqualTo(20));
+        assertError(
+                api.postJson("/v1/features/write", """
+                {"scope":"user","rows":[{"id":1,"country":3}]}
+                """),
+                400,
+                "INVALID_ARGUMENT",
+                "'country' is not in the user groups [default]");
     }
 
     @Test
