@@ -70,6 +70,10 @@ public class BlackBoxCluster {
         return nodes.get(id).required("pid").asLong();
     }
 
+    public Path getDataDirectory(String id) {
+        return Path.of(nodes.get(id).required("data_directory").asText());
+    }
+
     public List<String> listNodes(String role) {
         return nodes.keySet().stream()
                 .filter(id -> nodes.get(id).required("role").asText().equals(role))
@@ -138,7 +142,7 @@ public class BlackBoxCluster {
         return HttpRequest.newBuilder(URI.create("http://" + address + path)).timeout(CALL_TIMEOUT);
     }
 
-    public void readNodes() {
+    private synchronized void readNodes() {
         runCommand("cluster status --directory", directory.resolve("cluster"))
                 .required("nodes")
                 .forEach(node -> nodes.put(node.required("id").asText(), node));

@@ -1,0 +1,38 @@
+package io.trimfan.systemtest.storecheck;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+
+/** The IDs of one kind of entity in the workload. */
+record EntityRange(long firstId, int count) {
+    static final EntityRange USERS = new EntityRange(0, 200);
+
+    /** Read often, so they stay cached, and changed between several times a second and once in minutes. */
+    static final EntityRange HOT = new EntityRange(0, 2000);
+
+    /** Too many for a root's cache, so that most requests need the store. */
+    static final EntityRange COLD = new EntityRange(100_000, 50_000);
+
+    /** Each is written alone and continually, to time the outages of writes. Every shard has some. */
+    static final EntityRange PROBES = new EntityRange(200_000, 12);
+
+    /** Changed at most twice and read only by audits, so that neither a later write nor a cache can hide a loss. */
+    static final EntityRange ARCHIVE = new EntityRange(1_000_000, 10_000_000);
+
+    boolean contains(long id) {
+        return id >= firstId && id < firstId + count;
+    }
+
+    List<Long> listIds() {
+        return LongStream.range(firstId, firstId + count).boxed().toList();
+    }
+
+    long drawId(RandomGenerator random) {
+        return firstId + random.nextInt(count);
+    }
+
+    long drawSkewedId(RandomGenerator random) {
+        return firstId + (long) (count * Math.pow(random.nextDouble(), 2));
+    }
+}

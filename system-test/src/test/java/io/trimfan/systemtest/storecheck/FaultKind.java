@@ -1,0 +1,41 @@
+package io.trimfan.systemtest.storecheck;
+
+import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
+
+/** The faults of a schedule. The seed chooses their order, targets and durations. */
+enum FaultKind {
+    KILL(Severity.SINGLE),
+    OLD_DISK(Severity.SINGLE),
+    EMPTY_DISK(Severity.SINGLE),
+    /** An orderly restart, as in an upgrade. */
+    RESTART(Severity.SINGLE),
+    /** Up to 8 s, so it can end just before, during or just after a failover. */
+    SHORT_PAUSE(Severity.SINGLE),
+    /** A primary resumes with rows that are older than the bound on staleness. */
+    LONG_PAUSE(Severity.SINGLE),
+    FAILOVER(Severity.SINGLE),
+    RESHARD(Severity.SINGLE),
+    /** The source or the destination dies as soon as the last slot has moved. */
+    RESHARD_AND_KILL(Severity.SINGLE),
+    CLOSE_CONNECTIONS(Severity.SINGLE),
+    /** A root starts while a primary is dead. */
+    NEW_ROOT(Severity.SINGLE),
+    PAUSE_ROOT(Severity.ROOT),
+    /** A replica that missed writes returns just as its primary dies. */
+    LAGGING_REPLICA(Severity.MULTIPLE),
+    /** All servers of a shard die, and one of them may lose its disk. */
+    KILL_SHARD(Severity.MULTIPLE),
+    KILL_STORE(Severity.MULTIPLE),
+    RESTORE_SHARD(Severity.MULTIPLE),
+    RESTORE_STORE(Severity.MULTIPLE);
+
+    private final Severity severity;
+
+    FaultKind(Severity severity) {
+        this.severity = severity;
+    }
+
+    Severity getSeverity() {
+        return severity;
+    }
+}

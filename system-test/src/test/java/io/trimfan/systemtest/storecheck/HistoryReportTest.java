@@ -1,0 +1,270 @@
+package io.trimfan.systemtest.storecheck;
+
+import static io.trimfan.systemtest.storecheck.StoreHistory.ABSENT;
+import static io.trimfan.systemtest.storecheck.StorePromise.EXACT_SCORES;
+import static io.trimfan.systemtest.storecheck.StorePromise.NO_LOSS;
+import static io.trimfan.systemtest.storecheck.StorePromise.NO_STALE_ROW;
+import static io.trimfan.systemtest.storecheck.StorePromise.OWN_WRITES;
+import static io.trimfan.systemtest.storecheck.StorePromise.PROMPT_CHANGES;
+import static io.trimfan.systemtest.storecheck.StorePromise.READS_CONTINUE;
+import static io.trimfan.systemtest.storecheck.StorePromise.SHARD_ISOLATION;
+import static io.trimfan.systemtest.storecheck.StorePromise.WRITES_RESUME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.systemtest.blackbox.Call;
+import io.trimfan.systemtest.storecheck.StoreHistory.Change;
+import io.trimfan.systemtest.storecheck.StoreHistory.Exchange;
+import io.trimfan.systemtest.storecheck.StoreHistory.FaultWindow;
+import io.trimfan.systemtest.storecheck.StoreHistory.Register;
+import io.trimfan.systemtest.storecheck.StoreHistory.Restore;
+import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
+import io.trimfan.systemtest.storecheck.StorePromise.Violation;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Gives the store check histories on both sides of each limit. Times are in seconds, and changes go to r0. */
+class HistoryReportTest {
+    private static final long ID = 17;
+    private static final Register REGISTER = new Register(Group.CONTENT, ID);
+    private static final int USER_STAMP = 999;
+
+    private final StoreHistory history = new StoreHistory(0);
+
+    @BeforeEach
+    void writeAndReadFirstRow() {
+        history.changes().add(new Change(new Register(Group.PROFILE, 0), USER_STAMP, "u", createCall("r0", 0, 0, 200)));
+        addChange(1, 0, 1, 200);
+        addRead("r1", 1.5, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, ABSENT})
+    void auditFindsLostWriteOrDeletion(int stamp) {
+        addChange(stamp, 2, 3, 200);
+        addAudit(4, stamp);
+        assertThat(findBrokenPromises()).isEmpty();
+        addAudit(4, 1);
+        assertThat(findBrokenPromises()).containsExactly(NO_LOSS);
+    }
+
+    @Test
+    void auditFindsLostEntity() {
+        addAudit(4, ABSENT);
+        assertThat(findBrokenPromises()).containsExactly(NO_LOSS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void concurrentWritesMayEndInEitherOrder(int stamp) {
+        addChange(2, 2, 5, 200);
+        addChange(3, 3, 4, 200);
+        addAudit(60, stamp);
+        assertThat(findBrokenPromises()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void failedWriteMayTakeEffectOrNot(int stamp) {
+        addChange(2, 2, 3, 503);
+        addAudit(60, stamp);
+        assertThat(findBrokenPromises()).isEmpty();
+    }
+
+    @Test
+    void failedWriteTakesEffectOnlyOnce() {
+        addChange(2, 2, 3, 503);
+        addChange(3, 5, 6, 200);
+        addAudit(60, 2);
+        assertThat(findBrokenPromises()).isEmpty();
+        addRead("r1", 4, 2);
+        assertThat(findBrokenPromises()).containsExactly(NO_LOSS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, ABSENT})
+    void noFaultExcusesRowOlderThan30Seconds(int stamp) {
+        addFault(Severity.MULTIPLE, 2, 100);
+        addChange(stamp, 2, 3, 200);
+        addRead("r1", 32.9, 1);
+        assertThat(findBrokenPromises()).isEmpty();
+        addRead("r1", 33.1, 1);
+        assertThat(findBrokenPromises()).containsExactly(NO_STALE_ROW);
+    }
+
+    @Test
+    void absenceIsUsableFor1Second() {
+        addRead("r1", 1.9, ABSENT);
+        assertThat(findBrokenPromises()).isEmpty();
+        addRead("r1", 2.1, ABSENT);
+        assertThat(findBrokenPromises()).containsExactly(NO_STALE_ROW);
+    }
+
+    @Test
+    void healthyRootUsesChangeWithin2Seconds() {
+        addFault(Severity.SINGLE, 20, 30);
+        addChange(2, 2, 3, 200);
+        addRead("r1", 4.9, 1);
+        assertThat(findBrokenPromises()).isEmpty();
+        addRead("r1", 5.1, 1);
+        assertThat(findBrokenPromises()).containsExactly(PROMPT_CHANGES);
+    }
+
+    @Test
+    void rootUsesItsOwnChangeAtOnce() {
+        addChange(2, 2, 3, 200);
+        addRead("r0", 2.9, 1);
+        assertThat(findBrokenPromises()).isEmpty();
+        addRead("r0", 3.1, 1);
+        assertThat(findBrokenPromises()).containsExactly(OWN_WRITES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, v7", "1.5, v1", "0, v1", "3, v3", "2, v1", "2, v9"})
+    void scoreComesFromAnEarlierWriteWithTheNamedRevision(String score, String revision) {
+        addChange(2, 2, 5, 200);
+        addChange(3, 10, 11, 200);
+        addResponse("r1", 3, "\"scores\":[" + score + "]", revision, false);
+        assertThat(findBrokenPromises()).containsExactly(EXACT_SCORES);
+    }
+
+    @Test
+    void revisionIsNeverReused() {
+        history.changes().add(new Change(REGISTER, 2, "v1", createCall("r0", 2, 3, 200)));
+        assertThat(findBrokenPromises()).containsExactly(EXACT_SCORES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"55, 1, NO_STALE_ROW", "62, 1,", "90, 2,", "92, 2, NO_STALE_ROW"})
+    void acceptedRestoreIsAChange(double seconds, int stamp, StorePromise expected) {
+        addChange(2, 10, 11, 200);
+        addRestore(REGISTER.computeSlot());
+        addRead("r1", seconds, stamp);
+        assertThat(findBrokenPromises()).isEqualTo(expected == null ? List.of() : List.of(expected));
+    }
+
+    @Test
+    void restoreExcusesNoLossOnAnotherShard() {
+        addChange(2, 10, 11, 200);
+        addRestore(REGISTER.computeSlot() + 1);
+        addAudit(100, 1);
+        assertThat(findBrokenPromises()).containsExactly(NO_LOSS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 52})
+    void restoreExcusesNoLossFromBeforeItsBackupOrAfterItsStop(int seconds) {
+        addChange(2, seconds, seconds + 1, 200);
+        addRestore(REGISTER.computeSlot());
+        addAudit(100, 1);
+        assertThat(findBrokenPromises()).containsExactly(NO_LOSS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SINGLE, 15, true", "MULTIPLE, 21.9, false", "MULTIPLE, 22.1, true", "ROOT, 15, true"})
+    void onlyOverlappingFaultsExcuseFailedFetchOnARunningRoot(Severity severity, double seconds, boolean isViolation) {
+        addFault(severity, 10, 20);
+        addResponse("r1", seconds, formatUnscored("FETCH_FAILED"), null, false);
+        assertThat(findBrokenPromises()).isEqualTo(isViolation ? List.of(READS_CONTINUE) : List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SINGLE, 19.9, false", "SINGLE, 20.1, true", "MULTIPLE, 24.9, false", "MULTIPLE, 25.1, true"})
+    void writesResumeWithin10Seconds(Severity severity, double resumeSeconds, boolean isViolation) {
+        addFault(severity, 10, 15);
+        IntStream.range(9, 30).forEach(second -> addProbe(0, second, 200));
+        addProbe(1, 10, 200);
+        addProbe(1, 14, 503);
+        addProbe(1, resumeSeconds, 200);
+        assertThat(findBrokenPromises()).isEqualTo(isViolation ? List.of(WRITES_RESUME) : List.of());
+    }
+
+    @Test
+    void writesThatNeverResumeAreFound() {
+        addProbe(0, 10, 200);
+        addProbe(0, 21, 503);
+        assertThat(findBrokenPromises()).containsExactly(WRITES_RESUME);
+    }
+
+    @Test
+    void singleFaultMustNotStopEveryProbe() {
+        addFault(Severity.SINGLE, 10, 15);
+        for (int probeIndex = 0; probeIndex < 2; probeIndex++) {
+            addProbe(probeIndex, 10, 200);
+            addProbe(probeIndex, 13, 200);
+        }
+        assertThat(findBrokenPromises()).containsExactly(SHARD_ISOLATION);
+    }
+
+    @Test
+    void slotIsTheOneThatClusterKeyslotReturns() {
+        assertThat(REGISTER.computeSlot()).isEqualTo(8934);
+    }
+
+    private List<StorePromise> findBrokenPromises() {
+        return new HistoryReport(history)
+                .findViolations().stream().map(Violation::promise).distinct().toList();
+    }
+
+    /** Changes both groups of the candidate. */
+    private void addChange(int stamp, double startSeconds, double endSeconds, int status) {
+        String revision = stamp != ABSENT && status == 200 ? "v" + stamp : null;
+        Call call = createCall("r0", startSeconds, endSeconds, status);
+        Group.CANDIDATE_GROUPS.forEach(
+                group -> history.changes().add(new Change(new Register(group, ID), stamp, revision, call)));
+    }
+
+    private void addProbe(int probeIndex, double seconds, int status) {
+        Register register = new Register(Group.CONTENT, EntityRange.PROBES.firstId() + probeIndex);
+        int stamp = 1000 + history.changes().size();
+        history.changes().add(new Change(register, stamp, null, createCall("r0", seconds, seconds, status)));
+    }
+
+    private void addFault(Severity severity, double startSeconds, double endSeconds) {
+        history.faults().add(new FaultWindow("fault", severity, "r0", toNanos(startSeconds), toNanos(endSeconds)));
+    }
+
+    /** Restores a backup from second 5 in second 50, which is accepted from second 60 to 61. */
+    private void addRestore(int slot) {
+        addFault(Severity.MULTIPLE, 50, 61);
+        history.restores()
+                .add(new Restore(Set.of(slot), toNanos(5), toNanos(6), toNanos(50), toNanos(60), toNanos(61)));
+    }
+
+    private void addRead(String root, double seconds, int stamp) {
+        addResponse(root, seconds, formatResult(stamp), stamp == ABSENT ? null : "v" + stamp, false);
+    }
+
+    private void addAudit(double seconds, int stamp) {
+        addResponse("r1", seconds, formatResult(stamp), stamp == ABSENT ? null : "v" + stamp, true);
+    }
+
+    private void addResponse(String root, double seconds, String result, String revision, boolean audit) {
+        String body = """
+                {"results":[{"partition":"p0",%1$s},{"partition":"p1",%1$s},{"partition":"p2","scores":[%2$d]}],
+                 "user_revision":"u","candidate_revisions":[%3$s]}""".formatted(result, USER_STAMP, revision == null ? "null" : '"' + revision + '"');
+        Call call = new Call(root, toNanos(seconds), toNanos(seconds + 0.01), 200, body);
+        history.exchanges().add(new Exchange(0, List.of(ID), audit, call));
+    }
+
+    private static String formatResult(int stamp) {
+        return stamp == ABSENT ? formatUnscored("ENTITY_NOT_FOUND") : "\"scores\":[" + stamp + "]";
+    }
+
+    private static String formatUnscored(String reason) {
+        return "\"scores\":[null],\"unscored\":[{\"index\":0,\"reason\":\"" + reason + "\"}]";
+    }
+
+    private static Call createCall(String root, double startSeconds, double endSeconds, int status) {
+        return new Call(root, toNanos(startSeconds), toNanos(endSeconds), status, "");
+    }
+
+    private static long toNanos(double seconds) {
+        return Math.round(seconds * 1e9);
+    }
+}
