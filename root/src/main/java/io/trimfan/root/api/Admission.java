@@ -1,6 +1,6 @@
 package io.trimfan.root.api;
 
-import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpData;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -9,9 +9,9 @@ sealed interface Admission permits Admission.Admitted, ApiError {
     /**
      * A request that may proceed.
      *
-     * @param bodyHandler decodes the body and carries the request out; called at most once
+     * @param bodyHandler decodes the body and carries the request out, and returns the content of the response
      * @param permitReleaser called exactly once, when the response is ready or the call has failed
      */
-    record Admitted(Function<byte[], CompletableFuture<HttpResponse>> bodyHandler, Runnable permitReleaser)
+    record Admitted(Function<byte[], CompletableFuture<HttpData>> bodyHandler, Runnable permitReleaser)
             implements Admission {}
 }

@@ -1,5 +1,6 @@
 package io.trimfan.root.api;
 
+import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.netty.buffer.ByteBufAllocator;
@@ -7,6 +8,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.root.scoring.ScoreResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one protocol. Stateless. Decoding fails only with a {@link io.trimfan.core.TrimfanException}. */
@@ -19,18 +21,26 @@ sealed interface ApiCodec permits GrpcCodec, JsonCodec {
     @Nullable
     Duration findTimeout(RequestHeaders headers);
 
+    boolean isCompressed(RequestHeaders headers, byte[] body);
+
+    /** Returns a compressed {@code body} as it would be uncompressed. See {@link Compression#decompressBody}. */
+    byte[] decompressBody(RequestHeaders headers, byte[] body, IntConsumer reserver);
+
     ScoreArguments decodeScoreRequest(byte[] body, FeatureResolver resolver);
 
     /** {@code debugInputs} has one JSON object per candidate, or is empty. */
-    HttpResponse encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator);
+    HttpData encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator);
 
     WriteBatch decodeWriteRequest(byte[] body, Catalog catalog);
 
-    HttpResponse encodeWriteResponse(long[] revisions);
+    HttpData encodeWriteResponse(long[] revisions);
 
     DeleteBatch decodeDeleteRequest(byte[] body);
 
-    HttpResponse encodeDeleteResponse(int deletedCount);
+    HttpData encodeDeleteResponse(int deletedCount);
+
+    /** Returns the successful response with {@code content}, which one of the methods above has encoded. */
+    HttpResponse toResponse(HttpData content);
 
     HttpResponse encodeError(ApiError error);
 }

@@ -7,8 +7,6 @@ import java.time.Duration;
 /** The limits of the client API. docs/limits.md lists them for users. */
 final class ApiLimits {
     static final int MAX_BODY_BYTES = 16 << 20;
-    /** The total size of the bodies of all calls in progress, for each role. */
-    static final int MAX_BUFFERED_BYTES = 64 << 20;
     /** The candidates of one scoring request, or the entities of one write or deletion. */
     static final int MAX_ENTITY_COUNT = 20_000;
     /** The partitions, models or groups that one request names. */
@@ -20,7 +18,7 @@ final class ApiLimits {
     static final int MAX_DEBUG_BYTES = 64 << 20;
     static final int MAX_STREAMS_PER_CONNECTION = 4_096;
     static final int MAX_CONNECTIONS = 10_000;
-    /** A call that is still uploading holds a permit, so a stalled client must lose it. */
+    /** A call that is still uploading holds memory, so a stalled client must lose it. */
     static final Duration BODY_TIMEOUT = Duration.ofSeconds(5);
 
     private ApiLimits() {}

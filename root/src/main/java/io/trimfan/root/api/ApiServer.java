@@ -8,12 +8,13 @@ import io.trimfan.api.v1.FeaturesGrpc;
 import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
+import io.trimfan.root.admission.MemoryBudget;
+import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.scoring.ScoringService;
 import io.trimfan.store.FeatureStore;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A root's client port, which serves gRPC, HTTP/JSON, health, metrics and the status page. */
@@ -66,11 +67,9 @@ public final class ApiServer implements AutoCloseable {
 
     static void addMethodRoutes(
             ServerBuilder builder, List<ApiMethod> methods, Authorizer authorizer, MeterRegistry registry) {
-        // One budget per role, so that a backfill cannot cause scoring calls to be refused.
-        Map<Role, Semaphore> byteBudgets = new EnumMap<>(Role.class);
+        Map<Role, MemoryBudget> byteBudgets = new EnumMap<>(Role.class);
         for (ApiMethod method : methods) {
-            Semaphore byteBudget =
-                    byteBudgets.computeIfAbsent(method.role(), _ -> new Semaphore(ApiLimits.MAX_BUFFERED_BYTES));
+            MemoryBudget byteBudget = byteBudgets.computeIfAbsent(method.role(), _ -> RootMemory.createBodyBudget());
             for (ApiCodec codec : List.of(GrpcCodec.INSTANCE, JsonCodec.INSTANCE)) {
                 builder.route()
                         .post(codec.getPath(method))

@@ -9,11 +9,12 @@ import com.linecorp.armeria.common.stream.SubscriptionOption;
 import io.netty.channel.EventLoop;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.root.admission.MemoryBudget;
+import io.trimfan.root.admission.RootMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
@@ -28,14 +29,15 @@ final class BodyReader implements Subscriber<HttpObject> {
     private final List<HttpData> chunks = new ArrayList<>();
     private final HttpRequest request;
     private final EventLoop eventLoop;
-    private final Semaphore byteBudget;
+    private final MemoryBudget.Reservation reservation;
     private @Nullable Future<?> timeout;
     private int byteCount;
 
-    BodyReader(HttpRequest request, EventLoop eventLoop, Semaphore byteBudget) {
+    BodyReader(HttpRequest request, EventLoop eventLoop, MemoryBudget byteBudget) {
         this.request = request;
         this.eventLoop = eventLoop;
-        this.byteBudget = byteBudget;
+        reservation =
+                byteBudget.openRevocableReservation(() -> eventLoop.execute(() -> failRead(createExhaustedError())));
     }
 
     /** Returns the body. After a failure, the rest of it is discarded. */
@@ -49,6 +51,7 @@ final class BodyReader implements Subscriber<HttpObject> {
 
     /** Drops the body as it arrives. Unread bytes would use up the flow-control window of the whole connection. */
     void discardBody() {
+        releaseBudget();
         body.complete(new byte[0]);
         consumeChunks();
     }
@@ -71,9 +74,16 @@ final class BodyReader implements Subscriber<HttpObject> {
         requireNonNull(timeout).cancel(false);
     }
 
-    /** Returns the body's bytes to the budget. They count until the call ends, since its decoded form is as large. */
+    /** Counts the bytes that decompression adds to the body. Thread-safe. */
+    void reserveBytes(int addedBytes) {
+        if (!reservation.tryAdd(addedBytes)) {
+            throw createExhaustedError();
+        }
+    }
+
+    /** Returns the body's bytes to the budget. Thread-safe. */
     void releaseBudget() {
-        byteBudget.release(byteCount);
+        reservation.close();
     }
 
     @Override
@@ -93,13 +103,10 @@ final class BodyReader implements Subscriber<HttpObject> {
         chunks.add(chunk);
         if (chunk.length() > ApiLimits.MAX_BODY_BYTES - byteCount) {
             failRead(createTooLargeError());
-        } else if (byteBudget.tryAcquire(chunk.length())) {
+        } else if (reservation.tryAdd(chunk.length())) {
             byteCount += chunk.length();
         } else {
-            failRead(new TrimfanException(
-                    Code.RESOURCE_EXHAUSTED,
-                    "the requests in progress have reached the limit of %d bytes; retry later",
-                    ApiLimits.MAX_BUFFERED_BYTES));
+            failRead(createExhaustedError());
         }
     }
 
@@ -109,6 +116,7 @@ final class BodyReader implements Subscriber<HttpObject> {
         if (body.isDone()) {
             return;
         }
+        reservation.pin();
         byte[] bytes = new byte[byteCount];
         int offset = 0;
         for (HttpData chunk : chunks) {
@@ -133,6 +141,13 @@ final class BodyReader implements Subscriber<HttpObject> {
     private void releaseChunks() {
         chunks.forEach(HttpData::close);
         chunks.clear();
+    }
+
+    private static TrimfanException createExhaustedError() {
+        return new TrimfanException(
+                Code.RESOURCE_EXHAUSTED,
+                "the requests in progress have reached the limit of %d bytes; retry later",
+                RootMemory.MAX_BODY_BYTES);
     }
 
     private static TrimfanException createTooLargeError() {

@@ -15,6 +15,8 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.node.TlsFiles;
+import io.trimfan.root.admission.MemoryBudget;
+import io.trimfan.root.admission.RootMemory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.BiConsumer;
@@ -34,6 +36,7 @@ final class ClientPort implements AutoCloseable {
 
     private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final MemoryBudget responseBudget = RootMemory.createResponseBudget();
     private final EventLoopGroup eventLoops;
     private final Server server;
     private volatile boolean draining;
@@ -89,8 +92,10 @@ final class ClientPort implements AutoCloseable {
                 .childChannelPipelineCustomizer(pipeline -> {
                     connections.add(pipeline.channel());
                     listeners.add(pipeline.channel().parent());
+                    UnsentResponses.registerConnection(pipeline.channel(), responseBudget);
                 })
                 .decorator((delegate, context, request) -> {
+                    UnsentResponses.reserveCall(context);
                     if (draining) {
                         var _ = context.initiateConnectionShutdown();
                     }

@@ -1,6 +1,7 @@
 package io.trimfan.root.api;
 
-import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpData;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.root.scoring.ScoringService;
@@ -43,11 +44,24 @@ final class FeatureWriteHandler {
         });
     }
 
-    private Admission admitCall(Function<byte[], CompletableFuture<HttpResponse>> bodyHandler) {
+    private Admission admitCall(Function<byte[], CompletableFuture<HttpData>> bodyHandler) {
         if (!service.isReady()) {
             return ApiError.NOT_READY;
         }
-        return permits.tryAcquire() ? new Admission.Admitted(bodyHandler, permits::release) : OVERLOADED;
+        return permits.availablePermits() == 0
+                ? OVERLOADED
+                : new Admission.Admitted(body -> runCall(bodyHandler, body), () -> {});
+    }
+
+    // The permit is taken after the upload, which a client can stall.
+    private CompletableFuture<HttpData> runCall(
+            Function<byte[], CompletableFuture<HttpData>> bodyHandler, byte[] body) {
+        if (!permits.tryAcquire()) {
+            throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "%s", OVERLOADED.message());
+        }
+        return CompletableFuture.completedFuture(body)
+                .thenCompose(bodyHandler)
+                .whenComplete((_, _) -> permits.release());
     }
 
     // A failed batch may have changed some of its entities, so it invalidates them too.

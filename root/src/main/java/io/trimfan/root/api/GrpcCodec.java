@@ -4,6 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaders;
@@ -34,6 +35,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Unary gRPC calls: one length-prefixed protobuf message each way, and the status in the trailers. */
@@ -45,8 +47,10 @@ enum GrpcCodec implements ApiCodec {
     static final int PREFIX_BYTES = 5;
 
     private static final int MAX_TIMEOUT_DIGITS = 8;
-    private static final ResponseHeaders RESPONSE_HEADERS =
-            ResponseHeaders.builder(HttpStatus.OK).contentType(CONTENT_TYPE).build();
+    private static final ResponseHeaders RESPONSE_HEADERS = ResponseHeaders.builder(HttpStatus.OK)
+            .contentType(CONTENT_TYPE)
+            .add(GrpcHeaderNames.GRPC_ACCEPT_ENCODING, Compression.SUPPORTED_ENCODINGS)
+            .build();
     private static final HttpHeaders OK_TRAILERS = HttpHeaders.builder()
             .addInt(GrpcHeaderNames.GRPC_STATUS, Status.Code.OK.value())
             .endOfStream(true)
@@ -91,13 +95,27 @@ enum GrpcCodec implements ApiCodec {
     }
 
     @Override
+    public boolean isCompressed(RequestHeaders headers, byte[] body) {
+        return body.length >= PREFIX_BYTES && body[0] != 0;
+    }
+
+    @Override
+    public byte[] decompressBody(RequestHeaders headers, byte[] body, IntConsumer reserver) {
+        checkMessageSize(body);
+        String encoding = headers.get(GrpcHeaderNames.GRPC_ENCODING, Compression.IDENTITY);
+        byte[] decompressed = Compression.decompressBody(encoding, body, PREFIX_BYTES, reserver);
+        writePrefix(ByteBuffer.wrap(decompressed), decompressed.length - PREFIX_BYTES);
+        return decompressed;
+    }
+
+    @Override
     public ScoreArguments decodeScoreRequest(byte[] body, FeatureResolver resolver) {
         return parseMessage(body, new ScoreProtobufReader(resolver)::readRequest);
     }
 
     @Override
-    public HttpResponse encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
-        return toResponse(HttpData.wrap(ScoreProtobufWriter.writeResponse(result, debugInputs, allocator)));
+    public HttpData encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
+        return HttpData.wrap(ScoreProtobufWriter.writeResponse(result, debugInputs, allocator));
     }
 
     @Override
@@ -124,10 +142,10 @@ enum GrpcCodec implements ApiCodec {
     }
 
     @Override
-    public HttpResponse encodeWriteResponse(long[] revisions) {
-        return toResponse(frameMessage(WriteFeaturesResponse.newBuilder()
+    public HttpData encodeWriteResponse(long[] revisions) {
+        return frameMessage(WriteFeaturesResponse.newBuilder()
                 .addAllRevisions(Longs.asList(revisions))
-                .build()));
+                .build());
     }
 
     @Override
@@ -138,10 +156,15 @@ enum GrpcCodec implements ApiCodec {
     }
 
     @Override
-    public HttpResponse encodeDeleteResponse(int deletedCount) {
-        return toResponse(frameMessage(DeleteEntitiesResponse.newBuilder()
+    public HttpData encodeDeleteResponse(int deletedCount) {
+        return frameMessage(DeleteEntitiesResponse.newBuilder()
                 .setDeletedCount(deletedCount)
-                .build()));
+                .build());
+    }
+
+    @Override
+    public HttpResponse toResponse(HttpData content) {
+        return HttpResponse.of(RESPONSE_HEADERS, content, OK_TRAILERS);
     }
 
     @Override
@@ -164,20 +187,18 @@ enum GrpcCodec implements ApiCodec {
         return output.put((byte) 0).putInt(messageSize);
     }
 
-    private static HttpResponse toResponse(HttpData framedMessage) {
-        return HttpResponse.of(RESPONSE_HEADERS, framedMessage, OK_TRAILERS);
-    }
-
-    private static <T> T parseMessage(byte[] body, MessageParser<T> parser) {
+    @CanIgnoreReturnValue
+    private static int checkMessageSize(byte[] body) {
         int messageSize = body.length - PREFIX_BYTES;
         if (messageSize < 0 || ByteBuffer.wrap(body).getInt(1) != messageSize) {
             throw invalidArgument("the body of %d bytes is not exactly one gRPC message", body.length);
         }
-        if (body[0] != 0) {
-            throw invalidArgument("the message is compressed, expected grpc-encoding=identity");
-        }
+        return messageSize;
+    }
+
+    private static <T> T parseMessage(byte[] body, MessageParser<T> parser) {
         try {
-            return parser.parseMessage(body, PREFIX_BYTES, messageSize);
+            return parser.parseMessage(body, PREFIX_BYTES, checkMessageSize(body));
         } catch (IOException e) {
             throw new TrimfanException(Code.INVALID_ARGUMENT, e, "the message is invalid: %s", e.getMessage());
         }

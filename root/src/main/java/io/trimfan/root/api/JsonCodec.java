@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/JSON calls. Requests may have any Content-Type, so that a plain {@code curl -d} works. */
@@ -40,16 +41,24 @@ enum JsonCodec implements ApiCodec {
     }
 
     @Override
+    public boolean isCompressed(RequestHeaders headers, byte[] body) {
+        // Some clients put a character set in this header. No compressed format starts as a JSON object does.
+        return !getEncoding(headers).equalsIgnoreCase(Compression.IDENTITY) && (body.length == 0 || body[0] != '{');
+    }
+
+    @Override
+    public byte[] decompressBody(RequestHeaders headers, byte[] body, IntConsumer reserver) {
+        return Compression.decompressBody(getEncoding(headers), body, 0, reserver);
+    }
+
+    @Override
     public ScoreArguments decodeScoreRequest(byte[] body, FeatureResolver resolver) {
         return new ScoreJsonReader(resolver).readRequest(body);
     }
 
     @Override
-    public HttpResponse encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
-        return HttpResponse.of(
-                HttpStatus.OK,
-                MediaType.JSON,
-                HttpData.wrap(ScoreJsonWriter.writeResponse(result, debugInputs, allocator)));
+    public HttpData encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
+        return HttpData.wrap(ScoreJsonWriter.writeResponse(result, debugInputs, allocator));
     }
 
     @Override
@@ -58,8 +67,8 @@ enum JsonCodec implements ApiCodec {
     }
 
     @Override
-    public HttpResponse encodeWriteResponse(long[] revisions) {
-        return toResponse(Map.of(
+    public HttpData encodeWriteResponse(long[] revisions) {
+        return toContent(Map.of(
                 "revisions", Arrays.stream(revisions).mapToObj(Long::toString).toList()));
     }
 
@@ -69,8 +78,13 @@ enum JsonCodec implements ApiCodec {
     }
 
     @Override
-    public HttpResponse encodeDeleteResponse(int deletedCount) {
-        return toResponse(Map.of("deleted_count", deletedCount));
+    public HttpData encodeDeleteResponse(int deletedCount) {
+        return toContent(Map.of("deleted_count", deletedCount));
+    }
+
+    @Override
+    public HttpResponse toResponse(HttpData content) {
+        return HttpResponse.of(HttpStatus.OK, MediaType.JSON, content);
     }
 
     @Override
@@ -84,10 +98,14 @@ enum JsonCodec implements ApiCodec {
     }
 
     static HttpData formatError(String code, String message) {
-        return HttpData.wrap(Json.toBytes(Map.of("error", new ErrorDetail(code, message))));
+        return toContent(Map.of("error", new ErrorDetail(code, message)));
     }
 
-    private static HttpResponse toResponse(Object document) {
-        return HttpResponse.of(HttpStatus.OK, MediaType.JSON, Json.toBytes(document));
+    private static String getEncoding(RequestHeaders headers) {
+        return headers.get(HttpHeaderNames.CONTENT_ENCODING, Compression.IDENTITY);
+    }
+
+    private static HttpData toContent(Object document) {
+        return HttpData.wrap(Json.toBytes(document));
     }
 }

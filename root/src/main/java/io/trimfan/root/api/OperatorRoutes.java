@@ -1,5 +1,6 @@
 package io.trimfan.root.api;
 
+import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -19,12 +20,14 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.api.v1.FeaturesGrpc;
 import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.Json;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.Role;
 import io.trimfan.root.scoring.ScoringService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** The read-only endpoints for operators and their tools: health, metrics, status, and gRPC reflection. */
 record OperatorRoutes(
@@ -42,9 +45,8 @@ record OperatorRoutes(
                         : HttpResponse.of(HttpStatus.SERVICE_UNAVAILABLE, MediaType.PLAIN_TEXT_UTF_8, "not ready\n"));
         builder.route()
                 .get("/metrics")
-                .build((context, _) -> HttpResponse.of(
-                        () -> HttpResponse.of(MediaType.parse(Metrics.CONTENT_TYPE), registry.scrape()),
-                        context.blockingTaskExecutor()));
+                .build((context, _) -> renderResponse(
+                        context, MediaType.parse(Metrics.CONTENT_TYPE), () -> HttpData.ofUtf8(registry.scrape())));
         builder.route().get("/v1/status").build(this::serveStatus);
         addPageAsset(builder, "/", "status.html", MediaType.HTML_UTF_8);
         addPageAsset(builder, "/status.css", "status.css", MediaType.CSS_UTF_8);
@@ -56,9 +58,16 @@ record OperatorRoutes(
         if (refusal != null) {
             return JsonCodec.INSTANCE.encodeError(refusal);
         }
+        return renderResponse(context, MediaType.JSON, () -> HttpData.wrap(Json.toBytes(service.getStatus())));
+    }
+
+    private static HttpResponse renderResponse(
+            ServiceRequestContext context, MediaType type, Supplier<HttpData> renderer) {
         return HttpResponse.of(
-                () -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, Json.toBytes(service.getStatus())),
-                context.blockingTaskExecutor());
+                        () -> HttpResponse.of(
+                                HttpStatus.OK, type, UnsentResponses.reserveContent(context, renderer.get())),
+                        context.blockingTaskExecutor())
+                .recover(TrimfanException.class, failure -> JsonCodec.INSTANCE.encodeError(ApiError.of(failure)));
     }
 
     private static void addPageAsset(ServerBuilder builder, String path, String resourceName, MediaType mediaType) {

@@ -1,6 +1,6 @@
 package io.trimfan.root.api;
 
-import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -49,7 +49,7 @@ final class ScoreHandler {
                 : new Admission.Admitted(body -> scoreRequest(context, codec, body, permit), permit::release);
     }
 
-    private CompletableFuture<HttpResponse> scoreRequest(
+    private CompletableFuture<HttpData> scoreRequest(
             ServiceRequestContext context, ApiCodec codec, byte[] body, Permit permit) {
         ScoreArguments arguments = codec.decodeScoreRequest(body, resolver);
         ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()));
@@ -62,7 +62,7 @@ final class ScoreHandler {
         return service.score(query, permit)
                 .thenApplyAsync(
                         result -> {
-                            HttpResponse response = codec.encodeScoreResponse(result, List.of(), context.alloc());
+                            HttpData response = codec.encodeScoreResponse(result, List.of(), context.alloc());
                             recordOutcome(result, deadlineNanos);
                             return response;
                         },
@@ -79,7 +79,7 @@ final class ScoreHandler {
     }
 
     // The inputs can be hundreds of times larger than the scores, so they are formatted off the event loop.
-    private CompletableFuture<HttpResponse> scoreWithInputs(
+    private CompletableFuture<HttpData> scoreWithInputs(
             ServiceRequestContext context, ApiCodec codec, ScoreQuery query, Permit permit) {
         if (!debugPermits.tryAcquire()) {
             throw new TrimfanException(

@@ -3,8 +3,10 @@ package io.trimfan.root.api;
 import static java.util.Objects.requireNonNull;
 
 import com.linecorp.armeria.common.ExchangeType;
+import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceOptions;
@@ -13,11 +15,11 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
+import io.trimfan.root.admission.MemoryBudget;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -47,13 +49,13 @@ final class UnaryEndpoint implements HttpService {
     private final ApiMethod method;
     private final ApiCodec codec;
     private final Authorizer authorizer;
-    private final Semaphore byteBudget;
+    private final MemoryBudget byteBudget;
     private final Timer latencyTimer;
     private final Function<String, Counter> errorCounterFactory;
     private final Map<String, Counter> errorCounters = new ConcurrentHashMap<>();
 
     UnaryEndpoint(
-            ApiMethod method, ApiCodec codec, Authorizer authorizer, Semaphore byteBudget, MeterRegistry registry) {
+            ApiMethod method, ApiCodec codec, Authorizer authorizer, MemoryBudget byteBudget, MeterRegistry registry) {
         this.method = method;
         this.codec = codec;
         this.authorizer = authorizer;
@@ -99,10 +101,8 @@ final class UnaryEndpoint implements HttpService {
         long startNanos = System.nanoTime();
 
         return reader.readBody()
-                .thenCompose(body -> body.length <= MAX_EVENT_LOOP_BODY_BYTES
-                        ? call.bodyHandler().apply(body)
-                        : CompletableFuture.completedFuture(body)
-                                .thenComposeAsync(call.bodyHandler(), context.blockingTaskExecutor()))
+                .thenCompose(body -> handleBody(context, reader, call, body))
+                .thenApply(content -> codec.toResponse(UnsentResponses.reserveContent(context, content)))
                 .handle((response, failure) -> {
                     reader.releaseBudget();
                     call.permitReleaser().run();
@@ -112,6 +112,20 @@ final class UnaryEndpoint implements HttpService {
                     latencyTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
                     return response;
                 });
+    }
+
+    private CompletableFuture<HttpData> handleBody(
+            ServiceRequestContext context, BodyReader reader, Admission.Admitted call, byte[] body) {
+        RequestHeaders headers = context.request().headers();
+        boolean compressed = codec.isCompressed(headers, body);
+        if (!compressed && body.length <= MAX_EVENT_LOOP_BODY_BYTES) {
+            return call.bodyHandler().apply(body);
+        }
+        return CompletableFuture.completedFuture(body)
+                .thenComposeAsync(
+                        _ -> call.bodyHandler()
+                                .apply(compressed ? codec.decompressBody(headers, body, reader::reserveBytes) : body),
+                        context.blockingTaskExecutor());
     }
 
     private HttpResponse reportError(ApiError error) {

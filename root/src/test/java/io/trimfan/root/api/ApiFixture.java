@@ -62,8 +62,12 @@ final class ApiFixture implements AutoCloseable {
 
     /** {@code headers} alternates names and values. */
     HttpResponse<String> postJson(String path, String body, String... headers) {
+        return postBytes(path, body.getBytes(UTF_8), headers);
+    }
+
+    HttpResponse<String> postBytes(String path, byte[] body, String... headers) {
         HttpRequest.Builder request =
-                HttpRequest.newBuilder(getUri(path)).POST(HttpRequest.BodyPublishers.ofString(body));
+                HttpRequest.newBuilder(getUri(path)).POST(HttpRequest.BodyPublishers.ofByteArray(body));
         return sendRequest(headers.length == 0 ? request : request.headers(headers));
     }
 

@@ -22,6 +22,7 @@ import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.io.BufferedReader;
@@ -139,7 +140,7 @@ class ScoreApiTest extends AbstractApiTest {
                 "TOO_LARGE",
                 "16777216 bytes");
         // More bytes in total than the shared budget, which each failed call must therefore return.
-        for (int index = 0; index <= ApiLimits.MAX_BUFFERED_BYTES / ApiLimits.MAX_BODY_BYTES; index++) {
+        for (int index = 0; index <= RootMemory.MAX_BODY_BYTES / ApiLimits.MAX_BODY_BYTES; index++) {
             assertError(() -> api.callScore(tooLong), Status.Code.RESOURCE_EXHAUSTED, "16777216 bytes");
         }
         assertThat(api.callScore(largest).getResults(0).getScoresCount()).isEqualTo(ApiLimits.MAX_ENTITY_COUNT);

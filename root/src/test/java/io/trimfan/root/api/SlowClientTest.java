@@ -1,0 +1,128 @@
+package io.trimfan.root.api;
+
+import static io.trimfan.root.api.ApiFixture.JSON_REQUEST;
+import static io.trimfan.root.api.ApiFixture.REQUEST;
+import static io.trimfan.root.api.ApiFixture.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.Metadata;
+import io.trimfan.api.v1.ScoreRequest;
+import io.trimfan.api.v1.ScoreResponse;
+import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.root.admission.RootMemory;
+import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoreResult;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Clients that stall an upload, or do not read their responses, hold bounded memory and do not affect the others. */
+class SlowClientTest extends AbstractApiTest {
+    private static final int RESPONSE_SCORE_COUNT = 1 << 20;
+    /** With at least 4 bytes per score, their responses are twice the limit. */
+    private static final int UNREAD_CALL_COUNT = 2 * RootMemory.MAX_RESPONSE_BYTES / (4 * RESPONSE_SCORE_COUNT);
+
+    private final List<Socket> sockets = new ArrayList<>();
+
+    @AfterEach
+    void closeSockets() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    @Test
+    void unreadPipelinedResponsesAreBounded() throws IOException {
+        respondWithLargeResult();
+        Socket socket = openSocket();
+        socket.getOutputStream()
+                .write((formatHeaders("/v1/score", JSON_REQUEST.length()) + JSON_REQUEST)
+                        .repeat(UNREAD_CALL_COUNT)
+                        .getBytes(UTF_8));
+
+        assertExcessIsRefusedAndOtherClientIsServed();
+        assertThat(api.callScore(REQUEST).getResultsCount()).isOne();
+    }
+
+    @Test
+    void unreadGrpcResponsesAreBoundedAndTheirConnectionIsClosed() {
+        respondWithLargeResult();
+        for (int index = 0; index < UNREAD_CALL_COUNT; index++) {
+            ClientCall<ScoreRequest, ScoreResponse> call =
+                    api.channel.newCall(ScoringGrpc.getScoreMethod(), CallOptions.DEFAULT);
+            call.start(new ClientCall.Listener<>() {}, new Metadata());
+            call.sendMessage(REQUEST);
+            call.halfClose();
+        }
+
+        assertExcessIsRefusedAndOtherClientIsServed();
+        await().atMost(TIMEOUT).until(() -> api.channel.getState(false) != ConnectivityState.READY);
+    }
+
+    @Test
+    void stalledLargeUploadsGiveWayToSmallRequest() throws IOException {
+        int uploadCount = 2 * RootMemory.MAX_BODY_BYTES / ApiLimits.MAX_BODY_BYTES;
+        for (int index = 0; index < uploadCount; index++) {
+            Socket socket = openSocket();
+            socket.getOutputStream()
+                    .write(formatHeaders("/v1/score", ApiLimits.MAX_BODY_BYTES).getBytes(UTF_8));
+            socket.getOutputStream().write(new byte[ApiLimits.MAX_BODY_BYTES - 1]);
+            assertThat(api.postJson("/v1/score", JSON_REQUEST).statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void stalledWritesTakeNoPermits() throws IOException {
+        for (int index = 0; index < ApiLimits.MAX_CONCURRENT_WRITES + 50; index++) {
+            openSocket().getOutputStream().write((formatHeaders("/v1/entities/delete", 100) + "{").getBytes(UTF_8));
+        }
+
+        assertThat(api.postJson("/v1/entities/delete", "{\"scope\":\"user\",\"ids\":[1]}")
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
+    private void assertExcessIsRefusedAndOtherClientIsServed() {
+        await().atMost(TIMEOUT)
+                .until(() -> api.service.queries.size() == UNREAD_CALL_COUNT && api.service.heldPermitCount.get() == 0);
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(api.fetchPath("/metrics").body())
+                        .contains("trimfan_api_errors_total{code=\"RESOURCE_EXHAUSTED\""));
+        assertThat(api.postJson("/v1/score", JSON_REQUEST).statusCode()).isEqualTo(200);
+        api.service.responder = query -> CompletableFuture.completedFuture(FakeScoringService.createResult(query));
+    }
+
+    private void respondWithLargeResult() {
+        int candidateCount = 1 << 14;
+        ScoreResult result = FakeScoringService.createResult(
+                new ScoreQuery(1, new long[candidateCount], InlineFeatures.NONE, TIMEOUT, List.of(), List.of()));
+        ScoreResult largeResult = new ScoreResult(
+                result.requestId(),
+                Collections.nCopies(
+                        RESPONSE_SCORE_COUNT / candidateCount, result.results().getFirst()),
+                List.of(),
+                result.snapshot());
+        api.service.responder = _ -> CompletableFuture.completedFuture(largeResult);
+    }
+
+    private Socket openSocket() throws IOException {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), api.server.getPort()));
+        return sockets.getLast();
+    }
+
+    private static String formatHeaders(String path, int contentLength) {
+        return "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n".formatted(path, contentLength);
+    }
+}
