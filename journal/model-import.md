@@ -59,7 +59,7 @@ importer. A second, uncommitted comparison used the scikit-learn wrappers, 1,500
 | Finding | Raw scores that differed, of 1,500 | Outcome |
 | --- | --- | --- |
 | XGBoost's UBJSON writes `uint16` and `uint32` categories as signed integers. Its JSON does not. | 585, 1,001 | Fixed: 0. Now in the fixtures. |
-| LightGBM with `categorical_feature` naming a boolean column, and a `category` column left numeric: the list went to the boolean. | 1,008 | Refused when another column has the list's exact range and the match has not. With equal ranges the file cannot tell; documented. |
+| LightGBM with `categorical_feature` naming a boolean column, and a `category` column left numeric: the list went to the boolean. | 1,008 | Refused when another column has the list's exact range and the match has not. With equal ranges the file cannot tell; see [ambiguous-models.md](ambiguous-models.md). |
 | LightGBM with a boolean and a `category` column both named: refused as ambiguous. | | Fixed: 0. Columns that cover most of a list are tried first. |
 | XGBoost 2 saves no category list. | 686 to 1,500 | Undetectable. `model inspect` says to store codes, and `--verify` catches it. |
 | Up to 3.2, the wrapper's in-place prediction of `dart` rounds differently. | 1,153, by at most 2.9e-6 | Follows `predict(DMatrix)`, which the 2.1.4 fixture and the 3.4.2 wrapper both equal. |
