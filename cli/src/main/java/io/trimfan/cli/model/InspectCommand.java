@@ -63,7 +63,7 @@ final class InspectCommand implements Callable<Integer> {
 
     private static TreeSummary summarizeTrees(TreeEnsemble ensemble) {
         List<TreeNode> trees = ensemble.trees();
-        Predicate<TreeInput> isRecoded = input -> input.encoding() instanceof InputEncoding.CategoryCodes;
+        Predicate<TreeInput> isRecoded = input -> !(input.encoding() instanceof InputEncoding.Numeric);
         BitSet categoricalInputs = new BitSet();
         trees.forEach(tree -> collectCategoricalInputs(tree, categoricalInputs));
         return new TreeSummary(

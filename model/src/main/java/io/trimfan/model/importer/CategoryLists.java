@@ -1,10 +1,12 @@
 package io.trimfan.model.importer;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
 import io.trimfan.model.tree.InputEncoding;
+import java.nio.charset.CharsetEncoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +16,7 @@ import java.util.stream.IntStream;
  * Interprets the category list of a data frame column. Both libraries train on codes, which are indexes into that
  * list, and apply the list again when they predict from a data frame.
  *
- * <p>If the categories are integers, the feature holds the category, as the data frame did. No feature type holds
- * strings, so for those the feature holds the code.
+ * <p>A feature holds the category, as the data frame did. Only a numeric feature with string categories holds the code.
  */
 final class CategoryLists {
     private CategoryLists() {}
@@ -47,5 +48,26 @@ final class CategoryLists {
             }
         }
         return new InputEncoding.CategoryCodes(ImmutableMap.copyOf(codeByCategory));
+    }
+
+    /** Returns the encoding of a string feature. {@code categories} is empty if the file has no list for the column. */
+    static InputEncoding.StringCodes createStringEncoding(String columnName, List<JsonNode> categories) {
+        if (!hasStrings(categories)) {
+            throw invalidArgument(
+                    "feature '%.300s' has type string, but the model has no list of strings for it; train on a column"
+                            + " of dtype 'category', with LightGBM or with XGBoost 3.1 or later",
+                    columnName);
+        }
+        CharsetEncoder encoder = UTF_8.newEncoder();
+        Map<String, Integer> codeByCategory = new LinkedHashMap<>();
+        for (JsonNode category : categories) {
+            boolean isString = category.isTextual() && encoder.canEncode(category.textValue());
+            if (!isString || codeByCategory.put(category.textValue(), codeByCategory.size()) != null) {
+                throw invalidArgument(
+                        "feature '%.300s' has category %.100s, expected distinct Unicode strings",
+                        columnName, category);
+            }
+        }
+        return new InputEncoding.StringCodes(ImmutableMap.copyOf(codeByCategory));
     }
 }

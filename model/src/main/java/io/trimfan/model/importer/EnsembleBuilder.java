@@ -7,6 +7,7 @@ import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.model.Link;
 import io.trimfan.model.TreeEnsemble;
@@ -36,7 +37,12 @@ import java.util.stream.IntStream;
 final class EnsembleBuilder {
     static final int MAX_CATEGORY_COUNT = 20_000_000;
 
-    private record ColumnInput(String columnName, InputEncoding encoding) {}
+    private record ColumnInput(
+            String columnName, Supplier<InputEncoding> numericEncoding, Supplier<InputEncoding> stringEncoding) {
+        InputEncoding createEncoding(Feature feature) {
+            return (feature.isString() ? stringEncoding : numericEncoding).get();
+        }
+    }
 
     private final List<ColumnInput> columnInputs = new ArrayList<>();
     private final List<TreeNode> trees = new ArrayList<>();
@@ -87,9 +93,13 @@ final class EnsembleBuilder {
         return set.build();
     }
 
-    /** Adds an input that reads the training column, and returns the index by which nodes refer to it. */
-    int registerInput(String columnName, InputEncoding encoding) {
-        columnInputs.add(new ColumnInput(columnName, encoding));
+    /**
+     * Adds an input that reads the training column, and returns the index by which nodes refer to it. The type
+     * of the column's feature decides which encoding {@link #build} creates.
+     */
+    int registerInput(
+            String columnName, Supplier<InputEncoding> numericEncoding, Supplier<InputEncoding> stringEncoding) {
+        columnInputs.add(new ColumnInput(columnName, numericEncoding, stringEncoding));
         return columnInputs.size() - 1;
     }
 
@@ -101,7 +111,7 @@ final class EnsembleBuilder {
                 .mapToObj(i -> new TreeInput(
                         signature.indexOf(elements.get(i).feature().name()),
                         elements.get(i).elementIndex(),
-                        columnInputs.get(i).encoding()))
+                        columnInputs.get(i).createEncoding(elements.get(i).feature())))
                 .toList();
 
         List<Integer> sortedIndexes = IntStream.range(0, inputs.size())

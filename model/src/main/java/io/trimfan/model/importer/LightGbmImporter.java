@@ -6,14 +6,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.Link;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.InputEncoding.CategoryCodes;
 import io.trimfan.model.tree.InputEncoding.Numeric;
+import io.trimfan.model.tree.InputEncoding.StringCodes;
 import io.trimfan.model.tree.Precision;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,7 +60,11 @@ final class LightGbmImporter {
         if (!document.hasPandasCategories()) {
             return checkListsNotLost(readColumns);
         }
-        List<ImportOptions> alternatives = pandasCategories.listAssignments(catalog, readColumns).stream()
+        List<List<String>> assignments = pandasCategories.listAssignments(catalog, readColumns);
+        if (assignments.isEmpty()) {
+            checkNoStringFeatureRead(catalog, readColumns);
+        }
+        List<ImportOptions> alternatives = assignments.stream()
                 .filter(names -> !names.isEmpty())
                 .map(ImportOptions::ofCategoryColumns)
                 .toList();
@@ -94,6 +101,19 @@ final class LightGbmImporter {
                                 .formatted(column.name()),
                         List.of(ImportOptions.ofCategoryColumns(List.of(ImportOptions.NO_COLUMN)))))
                 .toList();
+    }
+
+    // The default assignment ignores the catalog, so it could give a string feature the list of another column.
+    private void checkNoStringFeatureRead(Catalog catalog, Set<Integer> readColumns) {
+        List<Feature> strings = catalog.getFeatures().stream()
+                .filter(feature -> feature.isString() && columnNames.contains(feature.name()))
+                .toList();
+        if (strings.stream().anyMatch(feature -> readColumns.contains(columnNames.indexOf(feature.name())))) {
+            throw invalidArgument(
+                    "pandas_categorical does not have a list of strings for each of the string features %.300s; train"
+                            + " on columns of dtype 'category', or name those that had it in --category-columns",
+                    Lists.transform(strings, Feature::name));
+        }
     }
 
     private Set<Integer> findReadColumns() {
@@ -153,7 +173,9 @@ final class LightGbmImporter {
     private int getInputIndex(int column, Numeric encoding) {
         String name = columnNames.get(Numbers.checkIndex(column, columnNames.size(), "feature index"));
         return inputIndexByKey.computeIfAbsent(
-                new InputKey(column, encoding), key -> builder.registerInput(name, createEncoding(key, name)));
+                new InputKey(column, encoding),
+                key -> builder.registerInput(
+                        name, () -> createEncoding(key, name), () -> createStringEncoding(key, name)));
     }
 
     private InputEncoding createEncoding(InputKey key, String name) {
@@ -162,8 +184,20 @@ final class LightGbmImporter {
             return key.encoding();
         }
         CategoryCodes codes = CategoryLists.createEncoding(name, categories);
+        return new CategoryCodes(removeMissingCode(codes.codeByCategory(), key));
+    }
+
+    private InputEncoding createStringEncoding(InputKey key, String name) {
+        List<JsonNode> categories = categoriesByColumn.get().getOrDefault(key.column(), List.of());
+        return new StringCodes(removeMissingCode(
+                CategoryLists.createStringEncoding(name, categories).codeByCategory(), key));
+    }
+
+    // LightGBM treats an ordered category as numeric, so zero_as_missing applies to its first code.
+    private static <T> ImmutableMap<T, Integer> removeMissingCode(
+            ImmutableMap<T, Integer> codeByCategory, InputKey key) {
         return key.encoding() == Numeric.ZERO_AS_MISSING
-                ? new CategoryCodes(ImmutableMap.copyOf(Maps.filterValues(codes.codeByCategory(), code -> code != 0)))
-                : codes;
+                ? ImmutableMap.copyOf(Maps.filterValues(codeByCategory, code -> code != 0))
+                : codeByCategory;
     }
 }

@@ -103,6 +103,9 @@ final class LinearImporter {
 
     private static LinearModel.Term bindTerm(TermDocument term, ImmutableDoubleArray weights, Feature feature) {
         String name = feature.name();
+        if (feature.isString()) {
+            throw invalidArgument("feature '%s' is a string, which only a tree model can read", name);
+        }
         if (feature.list()) {
             if (term.bucketWeights() == null) {
                 throw invalidArgument("feature '%s' is an ID list, so its term requires 'bucket_weights'", name);

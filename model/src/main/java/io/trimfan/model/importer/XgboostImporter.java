@@ -48,6 +48,7 @@ final class XgboostImporter {
     private final Learner learner;
     private final BoosterModel model;
     private final int columnCount;
+    private final boolean corruptsNonAsciiCategories;
 
     XgboostImporter(byte[] artifact, ImportOptions options) {
         XgboostDocument document = XgboostDocument.parse(artifact);
@@ -57,6 +58,8 @@ final class XgboostImporter {
                     "XGBoost version %.100s is not supported; load the model in XGBoost 2 or 3 and save it again",
                     Arrays.toString(version));
         }
+        // Earlier versions save the UTF-8 bytes with offsets that count characters, and lose the end of the list.
+        corruptsNonAsciiCategories = Arrays.compare(version, new int[] {3, 4}) < 0;
         this.options = options;
         learner = document.learner();
         Booster booster = learner.gradientBooster();
@@ -234,7 +237,9 @@ final class XgboostImporter {
 
     private int getInputIndex(int column) {
         return inputIndexByColumn.computeIfAbsent(
-                column, _ -> builder.registerInput(getColumnName(column), createEncoding(column)));
+                column,
+                _ -> builder.registerInput(
+                        getColumnName(column), () -> createEncoding(column), () -> createStringEncoding(column)));
     }
 
     private String getColumnName(int column) {
@@ -249,6 +254,20 @@ final class XgboostImporter {
         }
         checkLength(model.cats().enc().size(), columnCount, "cats.enc");
         return model.cats().enc();
+    }
+
+    private InputEncoding createStringEncoding(int column) {
+        List<ColumnCategories> columns = getColumnCategories();
+        List<JsonNode> categories =
+                columns.isEmpty() ? List.of() : columns.get(column).getStringCategories();
+        // Saving a corrupt list again with a later version leaves undecodable bytes in it.
+        CharMatcher corrupt = corruptsNonAsciiCategories ? CharMatcher.ascii().negate() : CharMatcher.is('\uFFFD');
+        if (CategoryLists.toStrings(categories).stream().anyMatch(corrupt::matchesAnyOf)) {
+            throw invalidArgument(
+                    "the category list of feature '%.300s' is corrupt, because it is not ASCII; train with XGBoost 3.4 or later",
+                    getColumnName(column));
+        }
+        return CategoryLists.createStringEncoding(getColumnName(column), categories);
     }
 
     private InputEncoding createEncoding(int column) {

@@ -1,0 +1,34 @@
+package io.trimfan.root.api;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.TextFormat;
+import io.trimfan.api.v1.FeatureColumn;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.ValueType;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ColumnDecoderTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            STRING | strings: "a"                             | has 1 strings, expected 2
+            STRING | strings: ["a", "b", "c"]                 | has 3 strings, expected 2
+            STRING | strings: "a" null_indexes: 1             | not nullable
+            STRING | ints: [97, 98] list_lengths: [1, 1]      | takes only strings
+            STRING | strings: ["a", "b"] floats: 1            | takes only strings
+            STRING | strings: ["a", "b"] list_lengths: [1, 1] | takes only strings
+            INT32  | strings: ["1", "2"]                      | cannot have strings
+            INT32  | strings: "1" ints: [1, 2]                | cannot have strings
+            """)
+    void refusesMalformedStringColumn(ValueType type, String text, String expectedText) throws IOException {
+        FeatureColumn message = TextFormat.parse(text, FeatureColumn.class);
+
+        assertThatThrownBy(() -> ColumnDecoder.decodeColumn(Feature.of("x", Scope.PAIR, type), message, 2))
+                .isInstanceOf(TrimfanException.class)
+                .hasMessageContainingAll("'x'", expectedText);
+    }
+}
