@@ -184,7 +184,11 @@ final class RowIndex {
             if (isEmpty(position)) {
                 return position;
             }
-            if (getIdleNanos(position, nowNanos) > getIdleNanos(victim, nowNanos)) {
+            // Of two entries that were used in the same tick, the one in the older slab loses its values first anyway.
+            long extraIdleNanos = getIdleNanos(position, nowNanos) - getIdleNanos(victim, nowNanos);
+            if (extraIdleNanos > 0
+                    || (extraIdleNanos == 0
+                            && words[getWordIndex(position) + USE] < words[getWordIndex(victim) + USE])) {
                 victim = position;
             }
         }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class RowTable {
     /*
      * Every row's values are appended to the ring, so they last for one revolution. When a slab is dropped, its most
-     * recently used rows are appended again. They may fill half of the new slab, which bounds both the copying and how
-     * much sooner a new row is dropped. See journal/root-cache.md.
+     * recently used rows are appended again. On average they may fill half of a slab, which bounds both the copying
+     * and how much sooner a new row is dropped. See journal/root-cache.md.
      */
     private static final int INDEX_DIVISOR = 5;
     private static final int ABSENT_SHAPE_INDEX = 0;
@@ -38,6 +38,10 @@ final class RowTable {
     private final RowIndex index;
     private final long ringCapacityBytes;
     private volatile Storage storage;
+
+    /** The bytes that may be appended again. Up to two slabs' worth accrue, because popular rows arrive together. */
+    @GuardedBy("this")
+    private int retentionCredit;
 
     RowTable(long capacityBytes) {
         index = new RowIndex(capacityBytes / INDEX_DIVISOR);
@@ -110,19 +114,20 @@ final class RowTable {
         if (size > ring.getSlabSize()) {
             return descriptor;
         }
-        if (size > ring.getFreeSize()) {
+        while (size > ring.getFreeSize()) {
+            retentionCredit = Math.min(retentionCredit + ring.getSlabSize() / 2, 2 * ring.getSlabSize());
             Slab oldest = ring.openSlab(nowNanos);
             if (oldest != null) {
-                retainRecentlyUsedRows(oldest, Math.max(size, ring.getSlabSize() / 2), nowNanos);
+                retainRecentlyUsedRows(oldest, nowNanos);
                 ring.dropSlab(oldest);
             }
         }
         return descriptor.withLocation(ring.getSequence(), ring.appendRow(id, row));
     }
 
-    /** Appends rows that were used in the second half of the slab's life, until only {@code reservedSize} is free. */
+    /** Appends rows that were used in the second half of the slab's life, most recent first, to the empty newest slab. */
     @GuardedBy("this")
-    private void retainRecentlyUsedRows(Slab slab, int reservedSize, long nowNanos) {
+    private void retainRecentlyUsedRows(Slab slab, long nowNanos) {
         long[] ids = slab.listIds();
         int[] positions = index.findPositions(ids);
         // The idle time is a whole number of ticks, so its low bits can hold the row's index for the sort.
@@ -142,7 +147,8 @@ final class RowTable {
             Descriptor descriptor = index.readDescriptor(positions[idIndex], ids[idIndex]);
             if (descriptor != null
                     && descriptor.slabSequence() == slab.sequence()
-                    && SlabRing.getOccupiedSize(descriptor.size()) <= ring.getFreeSize() - reservedSize) {
+                    && SlabRing.getOccupiedSize(descriptor.size()) <= retentionCredit) {
+                retentionCredit -= SlabRing.getOccupiedSize(descriptor.size());
                 int offset = ring.appendRow(ids[idIndex], requireNonNull(viewRow(storage, descriptor)));
                 index.putDescriptor(ids[idIndex], descriptor.withLocation(ring.getSequence(), offset), nowNanos);
             }
