@@ -8,6 +8,7 @@ import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.ModelAdmin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +51,7 @@ final class DownloadCommand implements Callable<Integer> {
                     file.toString(),
                     artifact.content().length,
                     artifact.signature().getId(),
-                    artifact.importOptions());
+                    new ModelAdmin(client).getDecisions(model, version));
             output.printResult(
                     result,
                     () -> output.printLine(

@@ -18,10 +18,8 @@ import io.trimfan.registry.admin.CatalogAdmin;
 import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.storage.BlobStore;
 import io.trimfan.registry.storage.ModelManifest;
-import io.trimfan.registry.storage.VerificationRecord;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -101,10 +99,7 @@ final class PublishCommand implements Callable<Integer> {
             Model storedModel = ModelImporter.importModel(content, catalog, stored.resolveImportOptions());
             return new Resolution(
                     storedModel,
-                    admin.findVerifications(List.of(stored)).stream()
-                            .map(VerificationRecord::decisions)
-                            .findFirst()
-                            .orElse(stored.resolveImportOptions()),
+                    admin.getDecisions(model, version),
                     stored.resolveImportOptions(),
                     verification.verifyModel(storedModel, catalog));
         }

@@ -64,7 +64,8 @@ public final class ScoreVerifier {
                 actual[mismatches[0]],
                 expectedAreRaw
                         ? "The expected scores are raw margins; export predictions instead."
-                        : "Check that feature types, category codes and missing values are those of training.");
+                        : "Check that feature types, category codes and missing values are those of training."
+                                + " For LightGBM, --category-columns names the columns of dtype 'category'.");
     }
 
     private static int[] findMismatches(float[] actual, double[] expected, double tolerance) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.Model;
 import io.trimfan.model.ReferenceScorer;
 import io.trimfan.model.testing.ModelFixture;
@@ -74,10 +75,13 @@ class ModelFuzzTest {
                 mutateArtifact(artifact, random);
             } while (!artifact.isEmpty() && random.nextInt(3) == 0);
             try {
-                Model model = ModelImporter.importModel(artifact.toString().getBytes(ISO_8859_1), catalog);
+                byte[] content = artifact.toString().getBytes(ISO_8859_1);
+                Model model = ModelImporter.importModel(content, catalog);
                 new RandomValues(seed, 0.2)
                         .generateRows(model.getSignature(), 3)
                         .forEach(row -> ReferenceScorer.scoreRow(model, row));
+                ModelImporter.readStringCategories(content);
+                ModelImporter.listAmbiguities(content, catalog, ImportOptions.DEFAULT);
             } catch (TrimfanException _) {
                 refusalCount++;
             } catch (RuntimeException e) {

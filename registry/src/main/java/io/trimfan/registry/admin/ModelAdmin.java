@@ -69,6 +69,17 @@ public final class ModelAdmin {
                 .orElse(null);
     }
 
+    /** Returns the options that were selected for a version, including those that equal the default. */
+    public ImportOptions getDecisions(String model, String version) {
+        return session.runTransaction(transaction -> {
+            ModelManifest manifest = transaction.getManifest(model, version);
+            return transaction.findVerifications(List.of(manifest)).stream()
+                    .map(VerificationRecord::decisions)
+                    .findFirst()
+                    .orElse(manifest.resolveImportOptions());
+        });
+    }
+
     /** Returns the records of those {@code manifests} that have one. */
     public List<VerificationRecord> findVerifications(List<ModelManifest> manifests) {
         return session.runTransaction(transaction -> transaction.findVerifications(manifests));

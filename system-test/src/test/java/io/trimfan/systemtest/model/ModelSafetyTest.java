@@ -12,11 +12,13 @@ import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.systemtest.Cli;
 import io.trimfan.systemtest.TestCluster;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,7 +62,7 @@ class ModelSafetyTest {
     }
 
     @Test
-    void decisionIsRequiredStoredAndImmutable() {
+    void decisionIsRequiredStoredAndImmutable(@TempDir Path directory) {
         Cli.runCommand(
                         "model",
                         "score",
@@ -72,6 +74,12 @@ class ModelSafetyTest {
         publishModel("decided", "1", CONTINUED, "--no-verify", "--trees=all").assertSuccess();
         assertThat(describeVersion("decided").at("/options/trees").asText()).isEqualTo("all");
         publishModel("decided", "1", CONTINUED, "--no-verify", "--trees=best").assertFailure("immutable");
+
+        publishModel("decided", "2", CONTINUED, "--no-verify", "--trees=best").assertSuccess();
+        assertThat(cluster.runCommand(
+                                "model", "download", "decided", "--version=2", "--output", directory.resolve("model"))
+                        .stdout())
+                .contains("Score it with --trees=best");
     }
 
     @Test
