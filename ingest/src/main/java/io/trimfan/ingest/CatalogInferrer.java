@@ -1,6 +1,7 @@
 package io.trimfan.ingest;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.ingest.LoadSchema.ID_SLOT;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Feature;
@@ -42,7 +43,7 @@ public final class CatalogInferrer {
         }
         List<Feature> features = new ArrayList<>();
         List<String> notes = new ArrayList<>();
-        for (ColumnProfile column : profiler.columns) {
+        for (ColumnProfile column : profiler.columns.subList(ID_SLOT + 1, profiler.columns.size())) {
             try {
                 features.add(column.toFeature(scope, group, profiler.rowCount));
                 String doubt = column.findTypeDoubt();
@@ -55,6 +56,9 @@ public final class CatalogInferrer {
         }
         if (!profiler.hasIdColumn && scope.isStored()) {
             notes.add("there is no column '%s'; name the entity IDs with --id-column".formatted(options.idColumn()));
+        } else if (scope.isStored() && !profiler.columns.get(ID_SLOT).hasIntegerInEveryRow(profiler.rowCount)) {
+            notes.add("column '%s' is not an integer in every row; remove rows such as totals, which affect the draft"
+                    .formatted(options.idColumn()));
         }
         return new Draft(features, notes);
     }
@@ -73,6 +77,7 @@ public final class CatalogInferrer {
 
         Profiler(ReadOptions options) {
             this.options = options;
+            columns.add(new ColumnProfile(options.idColumn()));
         }
 
         void profileFile(Path file) {
@@ -114,11 +119,14 @@ public final class CatalogInferrer {
         }
 
         private int addColumn(String name) {
-            hasIdColumn |= options.isIdColumn(name);
-            if (name.isEmpty() || options.isIdColumn(name)) {
+            if (options.isIdColumn(name)) {
+                hasIdColumn = true;
+                return ID_SLOT;
+            }
+            if (name.isEmpty()) {
                 return IGNORED;
             }
-            if (columns.size() == MAX_COLUMN_COUNT) {
+            if (columns.size() > MAX_COLUMN_COUNT) {
                 throw invalidArgument("there are more than %d distinct columns", MAX_COLUMN_COUNT);
             }
             columns.add(new ColumnProfile(name));
@@ -170,7 +178,7 @@ public final class CatalogInferrer {
         @Override
         public void setString(int slot, String text) {
             // An integer would lose the leading zeros of a postal code.
-            if (ZERO_PADDED_INTEGER.matcher(text).matches()) {
+            if (slot != ID_SLOT && ZERO_PADDED_INTEGER.matcher(text).matches()) {
                 columns.get(slot).countScalar();
                 columns.get(slot).observeString(text);
             } else {

@@ -27,6 +27,9 @@ final class ColumnProfile {
     private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
     private static final Pattern DATE_PREFIX = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
+    private static final Pattern NUMBER_WITH_UNIT =
+            Pattern.compile("-?\\p{Sc} ?-?[\\d.,]+|-?[\\d.,]+( ?[%\\p{Sc}]| \\p{L}{1,3})");
+
     private final String name;
 
     /** The types that files declare, and the type of each value of the other files. */
@@ -35,6 +38,7 @@ final class ColumnProfile {
     private final IntSummaryStatistics arrayLengths = new IntSummaryStatistics();
     private boolean isTypeDeclared;
     private long maxIntegerMagnitude;
+    private boolean hasFraction;
     private long scalarCount;
     private @Nullable String oversizedInteger;
     private @Nullable String firstString;
@@ -81,6 +85,7 @@ final class ColumnProfile {
     // Any rounding can cross a tree's threshold, even if the value then prints the same, as 0.1 does.
     void observeDouble(double value) {
         boolean isFloat32 = (float) value == value && Math.abs(value) <= MAX_FLOAT32_MAGNITUDE;
+        hasFraction |= value != Math.rint(value);
         observeType(isFloat32 ? ValueType.FLOAT32 : ValueType.FLOAT64);
     }
 
@@ -129,9 +134,16 @@ final class ColumnProfile {
         if (firstString == null) {
             return types.isEmpty() ? "has no values, so check its type" : null;
         }
-        return types.isEmpty()
+        return types.isEmpty() && !NUMBER_WITH_UNIT.matcher(firstString).matches()
                 ? null
                 : "has numbers, but is a string because of the value '%.100s'".formatted(firstString);
+    }
+
+    boolean hasIntegerInEveryRow(long rowCount) {
+        return scalarCount >= rowCount
+                && firstString == null
+                && oversizedInteger == null
+                && Set.of(ValueType.INT8, ValueType.INT32, ValueType.INT64).containsAll(types);
     }
 
     /** Returns a feature that holds every observed value, or throws the reason why there is none. */
@@ -167,6 +179,10 @@ final class ColumnProfile {
         }
         if (oversizedInteger != null) {
             throw invalidArgument("integer %.100s exceeds int64, and float64 would round it", oversizedInteger);
+        }
+        // pandas writes an integer column with nulls as 3.0, and float32 would round its future values above 2^24.
+        if (!isTypeDeclared && !hasFraction && types.equals(Set.of(ValueType.FLOAT32))) {
+            return ValueType.FLOAT64;
         }
         if (types.size() <= 1) {
             return types.stream().findFirst().orElse(ValueType.FLOAT32);

@@ -78,6 +78,7 @@ class CatalogInferrerTest {
         "0.5, -0.25, FLOAT32",
         "0.10000000149011612, 16777216, FLOAT32",
         "0.5, 0.1, FLOAT64",
+        "3.0, 25000.0, FLOAT64",
         "0.5, 48.858372, FLOAT64",
         "0.5, 1e-60, FLOAT64",
         "0.5, 16777217, FLOAT64",
@@ -127,6 +128,20 @@ class CatalogInferrerTest {
         Files.move(load.writeParquet("SELECT 1 AS id, 0.5::FLOAT AS x", "snappy"), directory.resolve("a.parquet"));
 
         assertThat(inferAndLoad(directory).features()).containsExactly(Feature.of("x", CANDIDATE, ValueType.FLOAT64));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Total, 3, 'not an integer in every row'",
+        "'', 3, 'not an integer in every row'",
+        "1, $3.50, 'has numbers'"
+    })
+    void notesRowOrUnitThatChangesTheDraft(String id, String value, String expectedText) throws IOException {
+        Path file = load.writeText("rows.csv", "id,x\n" + id + "," + value);
+
+        Draft draft = CatalogInferrer.inferFeatures(List.of(file), ReadOptions.DEFAULT, CANDIDATE, "default");
+
+        assertThat(draft.notes()).singleElement().asString().contains(expectedText);
     }
 
     @Test

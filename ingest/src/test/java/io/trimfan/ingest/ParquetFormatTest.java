@@ -34,7 +34,7 @@ class ParquetFormatTest {
     final TestLoad load = new TestLoad();
 
     @ParameterizedTest
-    @ValueSource(strings = {"uncompressed", "snappy", "zstd", "gzip", "lz4"})
+    @ValueSource(strings = {"uncompressed", "snappy", "zstd", "gzip", "lz4", "brotli"})
     void loadsEveryRowGroup(String compression) throws Exception {
         LoadSummary summary = load.loadFile(load.writeParquet(QUERY, compression));
 
@@ -138,6 +138,18 @@ class ParquetFormatTest {
         assertThat(LongStream.of(11, 12, 13)
                         .mapToObj(id -> load.fetchValues(id).get("like_count").getLong(0)))
                 .containsExactly(70L, 80L, 90L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"spark-lz4.parquet", "fastparquet-lz4.parquet"})
+    void readsBothFramingsOfLegacyLz4(String name) throws Exception {
+        load.features = List.of(AGE);
+
+        assertThat(load.loadFile(Path.of("src/test/resources", name)).writtenRowCount())
+                .isEqualTo(5);
+        for (long age = 0; age < 5; age++) {
+            assertThat(load.fetchValues(age + 1)).containsEntry("age", FeatureValue.ofLongs(AGE, age));
+        }
     }
 
     @ParameterizedTest

@@ -3,8 +3,10 @@ package io.trimfan.ingest.file;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
+import io.trimfan.core.JsonErrors;
 import io.trimfan.core.TrimfanException;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
@@ -82,10 +84,13 @@ public final class FeatureFiles {
     /** Returns the error for a file that cannot be read any further. */
     public static TrimfanException createReadError(Path file, Exception failure) {
         Throwable root = Throwables.getRootCause(failure);
-        String cause = root instanceof TrimfanException
-                ? root.getMessage()
-                : "the file is corrupt or unreadable: "
+        String cause = switch (root) {
+            case TrimfanException _ -> root.getMessage();
+            case JsonProcessingException e -> "the file's metadata is corrupt: " + JsonErrors.describeCause(e);
+            default ->
+                "the file is corrupt or unreadable: "
                         + requireNonNullElse(root.getMessage(), "its content is incomplete");
+        };
         return new TrimfanException(TrimfanException.Code.INVALID_ARGUMENT, failure, "%s: %s", file, cause);
     }
 }

@@ -1,11 +1,12 @@
 package io.trimfan.ingest.file;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.trimfan.core.Json;
-import io.trimfan.core.TrimfanException;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
 import java.util.List;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
@@ -16,8 +17,12 @@ record PandasRangeIndex(String name, long start, long stop, long step) {
     /** The column name that pandas gives to any other unnamed index. */
     private static final String UNNAMED = "__index_level_0__";
 
+    // Python writes a bare NaN if a frame's attributes hold one.
+    private static final ObjectReader METADATA_READER =
+            new JsonMapper().reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+
     /** Returns null if there is none. An unnamed index usually numbers the rows, so it counts only as the ID column. */
-    static @Nullable PandasRangeIndex findIndex(FileMetaData footer, ReadOptions options) {
+    static @Nullable PandasRangeIndex findIndex(FileMetaData footer, ReadOptions options) throws IOException {
         for (JsonNode index : readMetadata(footer).path("index_columns")) {
             String name = index.path("name").asText(UNNAMED);
             if (index.path("kind").asText().equals("range") && (!name.equals(UNNAMED) || options.isIdColumn(name))) {
@@ -31,19 +36,14 @@ record PandasRangeIndex(String name, long start, long stop, long step) {
         return null;
     }
 
-    private static JsonNode readMetadata(FileMetaData footer) {
+    private static JsonNode readMetadata(FileMetaData footer) throws IOException {
         List<KeyValue> entries = footer.getKey_value_metadata();
         for (KeyValue entry : entries == null ? List.<KeyValue>of() : entries) {
-            String json = entry.getValue();
-            if ("pandas".equals(entry.getKey()) && json != null) {
-                try {
-                    return Json.parse(json.getBytes(UTF_8), JsonNode.class, "pandas metadata");
-                } catch (TrimfanException _) {
-                    // Python may write NaN among a frame's attributes. The file's real columns remain readable.
-                }
+            if ("pandas".equals(entry.getKey()) && entry.getValue() != null) {
+                return METADATA_READER.readTree(entry.getValue());
             }
         }
-        return Json.MAPPER.missingNode();
+        return METADATA_READER.missingNode();
     }
 
     /** PyArrow keeps the metadata when it filters, splits or concatenates a table, which makes the range wrong. */

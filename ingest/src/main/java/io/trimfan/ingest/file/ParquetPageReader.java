@@ -2,10 +2,8 @@ package io.trimfan.ingest.file;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import com.github.luben.zstd.Zstd;
 import com.google.common.hash.Hashing;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -14,8 +12,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
-import net.jpountz.lz4.LZ4Factory;
 import org.apache.commons.io.IOUtils;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -35,7 +31,6 @@ import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.io.api.Binary;
 import org.jspecify.annotations.Nullable;
-import org.xerial.snappy.Snappy;
 
 /**
  * Reads one column chunk a page at a time. Apache Parquet's own page reader needs Hadoop and loads whole row groups,
@@ -213,35 +208,7 @@ final class ParquetPageReader implements PageReader {
     }
 
     private byte[] decompressBytes(byte[] compressed, int size) throws IOException {
-        if (size == 0) {
-            return new byte[0]; // Some writers leave out the codec's empty frame.
-        }
-        byte[] bytes = switch (column.getCodec()) {
-            case UNCOMPRESSED -> compressed;
-            case SNAPPY -> {
-                checkSize(Snappy.uncompressedLength(compressed), size);
-                yield Snappy.uncompress(compressed);
-            }
-            case ZSTD -> Zstd.decompress(compressed, size);
-            case LZ4_RAW -> LZ4Factory.safeInstance().safeDecompressor().decompress(compressed, size);
-            case GZIP -> {
-                try (InputStream stream = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
-                    yield stream.readNBytes(size + 1);
-                }
-            }
-            default ->
-                throw invalidArgument(
-                        "compression %s is not supported, expected SNAPPY, ZSTD, GZIP or LZ4_RAW", column.getCodec());
-        };
-        checkSize(bytes.length, size);
-        return bytes;
-    }
-
-    private void checkSize(int size, int expectedSize) {
-        if (size != expectedSize) {
-            throw invalidArgument(
-                    "column %s has a page of %d bytes, expected %d", column.getPath_in_schema(), size, expectedSize);
-        }
+        return ParquetCodecs.decompressPage(column.getCodec(), compressed, size);
     }
 
     private static Encoding convertEncoding(org.apache.parquet.format.Encoding encoding) {
