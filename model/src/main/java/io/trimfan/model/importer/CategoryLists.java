@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.trimfan.model.tree.InputEncoding;
 import java.nio.charset.CharsetEncoder;
 import java.util.LinkedHashMap;
@@ -36,7 +37,8 @@ final class CategoryLists {
                         .anyMatch(code -> categories.get(code).asDouble() != code);
     }
 
-    static InputEncoding.CategoryCodes createEncoding(String columnName, List<JsonNode> categories) {
+    static InputEncoding.CategoryCodes createEncoding(
+            String columnName, List<JsonNode> categories, boolean isZeroMissing) {
         Map<Long, Integer> codeByCategory = new LinkedHashMap<>();
         for (JsonNode category : categories) {
             boolean isInteger =
@@ -47,11 +49,12 @@ final class CategoryLists {
                         columnName, category);
             }
         }
-        return new InputEncoding.CategoryCodes(ImmutableMap.copyOf(codeByCategory));
+        return new InputEncoding.CategoryCodes(removeMissingCode(codeByCategory, isZeroMissing));
     }
 
     /** Returns the encoding of a string feature. {@code categories} is empty if the file has no list for the column. */
-    static InputEncoding.StringCodes createStringEncoding(String columnName, List<JsonNode> categories) {
+    static InputEncoding.StringCodes createStringEncoding(
+            String columnName, List<JsonNode> categories, boolean isZeroMissing) {
         if (!hasStrings(categories)) {
             throw invalidArgument(
                     "feature '%.300s' has type string, but the model has no list of strings for it; train on a column"
@@ -68,6 +71,12 @@ final class CategoryLists {
                         columnName, category);
             }
         }
-        return new InputEncoding.StringCodes(ImmutableMap.copyOf(codeByCategory));
+        return new InputEncoding.StringCodes(removeMissingCode(codeByCategory, isZeroMissing));
+    }
+
+    // A library that reads 0 as missing applies that to codes, not to categories.
+    private static <T> ImmutableMap<T, Integer> removeMissingCode(
+            Map<T, Integer> codeByCategory, boolean isZeroMissing) {
+        return ImmutableMap.copyOf(Maps.filterValues(codeByCategory, code -> code != 0 || !isZeroMissing));
     }
 }

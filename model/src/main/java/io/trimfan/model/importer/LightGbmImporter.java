@@ -4,19 +4,15 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.Link;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
-import io.trimfan.model.tree.InputEncoding.CategoryCodes;
 import io.trimfan.model.tree.InputEncoding.Numeric;
-import io.trimfan.model.tree.InputEncoding.StringCodes;
 import io.trimfan.model.tree.Precision;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -183,21 +179,11 @@ final class LightGbmImporter {
         if (categories == null || !CategoryLists.requiresEncoding(categories)) {
             return key.encoding();
         }
-        CategoryCodes codes = CategoryLists.createEncoding(name, categories);
-        return new CategoryCodes(removeMissingCode(codes.codeByCategory(), key));
+        return CategoryLists.createEncoding(name, categories, key.encoding() == Numeric.ZERO_AS_MISSING);
     }
 
     private InputEncoding createStringEncoding(InputKey key, String name) {
         List<JsonNode> categories = categoriesByColumn.get().getOrDefault(key.column(), List.of());
-        return new StringCodes(removeMissingCode(
-                CategoryLists.createStringEncoding(name, categories).codeByCategory(), key));
-    }
-
-    // LightGBM treats an ordered category as numeric, so zero_as_missing applies to its first code.
-    private static <T> ImmutableMap<T, Integer> removeMissingCode(
-            ImmutableMap<T, Integer> codeByCategory, InputKey key) {
-        return key.encoding() == Numeric.ZERO_AS_MISSING
-                ? ImmutableMap.copyOf(Maps.filterValues(codeByCategory, code -> code != 0))
-                : codeByCategory;
+        return CategoryLists.createStringEncoding(name, categories, key.encoding() == Numeric.ZERO_AS_MISSING);
     }
 }

@@ -267,7 +267,7 @@ final class XgboostImporter {
                     "the category list of feature '%.300s' is corrupt, because it is not ASCII; train with XGBoost 3.4 or later",
                     getColumnName(column));
         }
-        return CategoryLists.createStringEncoding(getColumnName(column), categories);
+        return CategoryLists.createStringEncoding(getColumnName(column), categories, options.zeros() == Zeros.MISSING);
     }
 
     private InputEncoding createEncoding(int column) {
@@ -275,10 +275,10 @@ final class XgboostImporter {
         List<JsonNode> categories =
                 columns.isEmpty() ? List.of() : columns.get(column).getIntegerCategories();
         if (CategoryLists.requiresEncoding(categories)) {
-            return CategoryLists.createEncoding(getColumnName(column), categories);
+            return CategoryLists.createEncoding(getColumnName(column), categories, options.zeros() == Zeros.MISSING);
         }
         return options.zeros() == Zeros.MISSING
-                ? InputEncoding.Numeric.ZERO_AS_MISSING
+                ? InputEncoding.Numeric.EXACT_ZERO_AS_MISSING
                 : InputEncoding.Numeric.IDENTITY;
     }
 }

@@ -20,11 +20,16 @@ public sealed interface InputEncoding {
     enum Numeric implements InputEncoding {
         IDENTITY,
         FLUSH_TO_ZERO,
-        ZERO_AS_MISSING;
+        ZERO_AS_MISSING,
+        /** XGBoost's rule, which has no threshold: only a value that rounds to zero is missing. */
+        EXACT_ZERO_AS_MISSING;
 
         @Override
         public double encodeDouble(double value, Precision precision) {
             if (this == IDENTITY || Math.abs(value) > ZERO_THRESHOLD) {
+                return precision.roundDouble(value);
+            }
+            if (this == EXACT_ZERO_AS_MISSING && precision.roundDouble(value) != 0) {
                 return precision.roundDouble(value);
             }
             return this == FLUSH_TO_ZERO ? 0 : Double.NaN;
