@@ -39,6 +39,7 @@ final class ScoreProtobufReader {
     private static final int MAP_KEY = (1 << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int MAP_VALUE = (2 << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int PACKED_FLOATS = (FeatureColumn.FLOATS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
+    private static final int STRING = (FeatureColumn.STRINGS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
 
     private final FeatureResolver resolver;
     private final List<ByteBuffer> idChunks = new ArrayList<>();
@@ -127,6 +128,18 @@ final class ScoreProtobufReader {
         return features.build();
     }
 
+    // Generated code would first make an object of about 50 bytes from each string, which can have 3 bytes on the wire.
+    private static void checkStringCount(Feature feature, ByteBuffer message) throws IOException {
+        CodedInputStream input = CodedInputStream.newInstance(message);
+        int stringCount = 0;
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            if (tag == STRING) {
+                ApiLimits.checkCount(feature.name(), ++stringCount, ApiLimits.MAX_ENTITY_COUNT);
+            }
+            input.skipField(tag);
+        }
+    }
+
     private static Column readColumn(Feature feature, ByteBuffer message, int rowCount) throws IOException {
         int floatsSize = rowCount * Float.BYTES;
         CodedInputStream input = CodedInputStream.newInstance(message);
@@ -135,6 +148,7 @@ final class ScoreProtobufReader {
                 && input.readRawVarint32() == floatsSize
                 && input.getTotalBytesRead() + floatsSize == message.remaining();
         if (!isOneFloatPerRow) {
+            checkStringCount(feature, message);
             return ColumnDecoder.decodeColumn(feature, FeatureColumn.parseFrom(message), rowCount);
         }
         float[] elements = new float[rowCount];

@@ -1,18 +1,43 @@
 package io.trimfan.root.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.TextFormat;
 import io.trimfan.api.v1.FeatureColumn;
+import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.ValueType;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ColumnDecoderTest {
+    @Test
+    void refusesMoreStringsThanAnyRequestHasRowsBeforeParsingThem() {
+        FakeScoringService service = new FakeScoringService();
+        service.catalog = Catalog.of(List.of(Feature.of("x", Scope.PAIR, ValueType.STRING)));
+        FeatureColumn column = FeatureColumn.newBuilder()
+                .addAllStrings(Collections.nCopies(ApiLimits.MAX_ENTITY_COUNT + 1, "a"))
+                .build();
+        byte[] body = GrpcCodec.frameMessage(ScoreRequest.newBuilder()
+                        .addCandidateIds(1)
+                        .putFeatures("x", column)
+                        .build())
+                .array();
+
+        assertThatThrownBy(() -> GrpcCodec.INSTANCE.decodeScoreRequest(body, new FeatureResolver(service)))
+                .isInstanceOfSatisfying(
+                        TrimfanException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(TrimfanException.Code.TOO_LARGE));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             STRING | strings: "a"                             | has 1 strings, expected 2
