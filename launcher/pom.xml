@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
       <artifactId>trimfan-registry</artifactId>
       <version>${project.version}</version>
     </dependency>

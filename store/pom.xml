@@ -42,4 +42,34 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The tests mostly wait for their servers. -->
+          <forkCount>3</forkCount>
+        </configuration>
+        <executions>
+          <execution>
+            <!-- The default execution uses redis-server. -->
+            <id>valkey</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>**/Valkey*Test.java</include>
+              </includes>
+              <reportNameSuffix>valkey</reportNameSuffix>
+              <systemPropertyVariables>
+                <trimfan.test.server>valkey-server</trimfan.test.server>
+              </systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -22,6 +22,8 @@ tests:
         values: 1+0x10
       - series: trimfan_root_unavailable_partitions{instance="r0"}
         values: 0+0x10
+      - series: trimfan_root_store_shards{instance="r0",state="regressed"}
+        values: 0+0x10
       - series: trimfan_registry_serving{instance="registry-1"}
         values: 1+0x10
       - series: trimfan_leaf_protocol_errors_total{instance="p0-0"}
@@ -39,7 +41,7 @@ tests:
         eval_time: 10m
         exp_samples: []
 
-  # Above every threshold, each of the ten alerts fires.
+  # Above every threshold, each of the eleven alerts fires.
   - interval: 1m
     input_series:
       - series: trimfan_root_responses_total{instance="r0"}
@@ -60,6 +62,8 @@ tests:
         values: 1+0x10
       - series: trimfan_root_unavailable_partitions{instance="r0"}
         values: 1+0x10
+      - series: trimfan_root_store_shards{instance="r0",state="regressed"}
+        values: 1+0x10
       - series: trimfan_registry_serving{instance="registry-1"}
         values: 0+0x10
       - series: trimfan_leaf_protocol_errors_total{instance="p0-0"}
@@ -76,4 +80,4 @@ tests:
       - expr: count(group by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
         exp_samples:
-          - {labels: '{}', value: 10}
+          - {labels: '{}', value: 11}

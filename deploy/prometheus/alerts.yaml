@@ -72,6 +72,14 @@ groups:
         annotations:
           summary: A root has no healthy replica of a partition.
 
+      # A primary that restarts with an old disk is regressed for a moment, until its replica takes over.
+      - alert: TrimfanStoreLostWrites
+        expr: max(trimfan_root_store_shards{state="regressed"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A shard of the feature store lacks acknowledged writes, and is neither read nor written.
+
       - alert: TrimfanOverload
         expr: sum(rate(trimfan_root_refused_requests_total[2m])) / sum(rate(trimfan_root_responses_total[2m])) > 0.001
         for: 2m

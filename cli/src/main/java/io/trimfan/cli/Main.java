@@ -12,6 +12,7 @@ import io.trimfan.cli.node.RootCommand;
 import io.trimfan.cli.registry.AdminCommand;
 import io.trimfan.cli.registry.RegistryCommand;
 import io.trimfan.cli.rollout.RolloutCommand;
+import io.trimfan.cli.store.StoreCommand;
 import io.trimfan.cli.topology.PartitionCommand;
 import io.trimfan.cli.topology.StatusCommand;
 import java.util.Arrays;
@@ -46,13 +47,14 @@ public final class Main {
         RootCommand.class,
         LeafCommand.class,
         RegistryCommand.class,
+        StoreCommand.class,
         CredentialsCommand.class,
 
         // Benchmarks
         BenchCommand.class,
     };
 
-    private static final Set<String> NODE_COMMANDS = Set.of("root", "leaf", "registry");
+    private static final Set<String> NODE_COMMANDS = Set.of("root", "leaf", "registry", "store");
 
     @Option(
             names = {"-h", "--help"},

@@ -25,7 +25,8 @@ record ClusterLayout(ClusterSpec spec, List<Node> nodes, Set<ProxiedLink> proxie
     private static Node allocateNode(String id, NodeRole role, @Nullable String partition, PortAllocator ports) {
         int portCount = switch (role) {
             case ROOT -> 1;
-            case LEAF, FEATURE_STORE -> 2;
+            case LEAF -> 2;
+            case FEATURE_STORE -> 3;
             case REGISTRY -> 4;
         };
         return new Node(

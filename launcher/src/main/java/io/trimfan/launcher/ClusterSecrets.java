@@ -41,11 +41,6 @@ record ClusterSecrets(Path directory, Security security) {
         return directory.resolve("store-password");
     }
 
-    /** Returns a Valkey configuration file that sets the password, which keeps it out of process arguments. */
-    Path getStoreConfigurationFile() {
-        return directory.resolve("store.conf");
-    }
-
     /** Writes the files. The certificate is valid for the loopback addresses in use and for {@code hostNames}. */
     void generateFiles(List<String> hostNames) {
         Path credentialsFile = findCredentialsFile();
@@ -59,9 +54,7 @@ record ClusterSecrets(Path directory, Security security) {
                 generateKeyPair(tls, hostNames);
             }
             Credentials.generate(tls).save(credentialsFile);
-            String storePassword = UUID.randomUUID().toString();
-            writeSecret(getStorePasswordFile(), storePassword);
-            writeSecret(getStoreConfigurationFile(), "requirepass " + storePassword + "\n");
+            writeSecret(getStorePasswordFile(), UUID.randomUUID().toString());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (GeneralSecurityException e) {

@@ -66,7 +66,7 @@ public record ClusterSpec(
         return switch (role) {
             case REGISTRY -> generateNames("registry-", 1, REGISTRY_MEMBER_COUNT);
             case FEATURE_STORE ->
-                generateNames("store-", 0, featureStore instanceof StoreSpec.Valkey(int shardCount) ? shardCount : 0);
+                generateNames("store-", 0, featureStore instanceof StoreSpec.Valkey valkey ? valkey.countNodes() : 0);
             case LEAF ->
                 listPartitions().stream()
                         .flatMap(partition -> listLeafIds(partition).stream())

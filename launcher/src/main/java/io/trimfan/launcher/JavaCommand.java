@@ -25,7 +25,8 @@ public final class JavaCommand {
 
     /** Returns the command of {@code trimfan ROLE ARGUMENTS}. */
     public static List<String> createNodeCommand(NodeRole role, List<String> options, List<String> arguments) {
-        List<String> command = createCommand(role.toString(), MAIN_CLASS, options, List.of(role.toString()));
+        List<String> command =
+                createCommand(role.getCommandName(), MAIN_CLASS, options, List.of(role.getCommandName()));
         command.addAll(arguments);
         return command;
     }

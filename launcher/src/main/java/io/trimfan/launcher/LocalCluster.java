@@ -1,5 +1,6 @@
 package io.trimfan.launcher;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
@@ -42,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final int MAX_CONCURRENT_STARTS = 4 + Runtime.getRuntime().availableProcessors();
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CLOSED_STORE_TIMEOUT = Duration.ofSeconds(20);
 
     private final ClusterLayout layout;
     private final ClusterDirectory directory;
@@ -110,14 +112,13 @@ public final class LocalCluster implements AutoCloseable {
             takeOwnership();
         }
         try {
-            startRoles(NodeRole.REGISTRY, NodeRole.FEATURE_STORE);
+            // No store node is ready before a majority of them runs.
+            forEachNode(node -> launchNode(node.id()), NodeRole.FEATURE_STORE);
+            startRoles(NodeRole.REGISTRY);
             if (isNew) {
-                valkey.formCluster();
                 createPartitions();
             }
-            for (Node shard : getNodes(NodeRole.FEATURE_STORE)) {
-                getProcess(shard.id()).waitUntilReady(() -> valkey.hasJoinedCluster(shard));
-            }
+            forEachNode(node -> waitUntilReady(node.id()), NodeRole.FEATURE_STORE);
             if (!isNew) {
                 // Leaves load their models first, so that a ready root can answer for every partition.
                 startRoles(NodeRole.LEAF);
@@ -171,9 +172,19 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Throws, with the end of the node's log, if it exits or does not become ready. */
+    /**
+     * Throws, with the end of the node's log, if it exits or does not become ready. It also returns if a restarted store
+     * node stays closed, which may take an operator's decision about the running cluster to end.
+     */
     public void waitUntilReady(String id) {
-        getProcess(id).waitUntilReady(() -> isReady(id));
+        Node node = getNode(id);
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        getProcess(id)
+                .waitUntilReady(() -> isReady(id)
+                        || (node.role() == NodeRole.FEATURE_STORE
+                                && !isNew
+                                && stopwatch.elapsed().compareTo(CLOSED_STORE_TIMEOUT) > 0
+                                && valkey.isClosed(node)));
     }
 
     /** Drains the node if it is running, starts it again, and returns once it is ready. */
@@ -256,13 +267,13 @@ public final class LocalCluster implements AutoCloseable {
         return getProcess(id).getNode();
     }
 
-    /** Returns the PID of the node's latest process, which may have exited. */
+    /** Returns the PID of the node's latest process, which may have exited. That of a store node is its server's. */
     public long getPid(String id) {
         return findPid(id).orElseThrow(() -> new TrimfanException(Code.NOT_FOUND, "%s has never been started", id));
     }
 
     public Optional<Long> findPid(String id) {
-        return getProcess(id).readIdentity().map(ProcessIdentity::pid);
+        return getProcess(id).findPid();
     }
 
     public boolean isRunning(String id) {

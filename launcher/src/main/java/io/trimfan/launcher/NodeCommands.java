@@ -45,7 +45,7 @@ final class NodeCommands {
         try {
             List<String> command = switch (node.role()) {
                 case REGISTRY -> prepareRegistryCommand(node);
-                case FEATURE_STORE -> prepareStoreCommand(node);
+                case FEATURE_STORE -> createStoreCommand(node);
                 case LEAF -> createLeafCommand(node);
                 case ROOT -> createRootCommand(node);
             };
@@ -99,9 +99,9 @@ final class NodeCommands {
                 .add("--threads", threadCount);
     }
 
-    private List<String> prepareStoreCommand(Node shard) throws IOException {
-        Files.createDirectories(layout.getDirectory().getDataDirectory(shard.id()));
-        return valkey.createCommand(shard).toList();
+    private List<String> createStoreCommand(Node node) {
+        Arguments arguments = valkey.createArguments(node, (StoreSpec.Valkey) spec.featureStore());
+        return JavaCommand.createNodeCommand(node.role(), List.of(), arguments.toList());
     }
 
     private List<String> prepareRegistryCommand(Node node) throws IOException {

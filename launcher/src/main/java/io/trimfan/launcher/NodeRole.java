@@ -10,6 +10,11 @@ public enum NodeRole {
     LEAF,
     ROOT;
 
+    /** Returns the subcommand that runs a node of this role. */
+    String getCommandName() {
+        return this == FEATURE_STORE ? "store" : toString();
+    }
+
     @JsonValue
     @Override
     public String toString() {

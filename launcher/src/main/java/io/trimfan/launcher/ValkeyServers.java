@@ -1,171 +1,99 @@
 package io.trimfan.launcher;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Splitter;
-import com.google.common.net.PercentEscaper;
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.launcher.ClusterSpec.Security;
+import io.trimfan.launcher.store.StoreNode;
 import io.trimfan.node.TlsFiles;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import io.trimfan.store.StorePassword;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.StringJoiner;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Configures the Valkey or Redis servers of a local cluster so that an acknowledged write is on disk. */
+/** The {@code trimfan store} nodes of a local cluster. The first of them start as the primaries. */
 final class ValkeyServers {
-    private static final int SLOT_COUNT = 16_384;
-    private static final PercentEscaper QUERY_ESCAPER = new PercentEscaper("/-_.", false);
-
     private final ClusterLayout layout;
     private final ClusterSecrets secrets;
-    private final List<Node> shards;
+    private final List<Node> nodes;
 
     ValkeyServers(ClusterLayout layout) {
         this.layout = layout;
         this.secrets = layout.getSecrets();
-        this.shards = layout.getNodes(NodeRole.FEATURE_STORE);
-    }
-
-    static Optional<Path> findServerProgram() {
-        List<String> directories =
-                Splitter.on(':').omitEmptyStrings().splitToList(System.getenv().getOrDefault("PATH", ""));
-        return Stream.of("valkey-server", "redis-server")
-                .flatMap(name -> directories.stream().map(directory -> Path.of(directory, name)))
-                .filter(Files::isExecutable)
-                .findFirst();
-    }
-
-    static Path getServerProgram() {
-        return findServerProgram()
-                .orElseThrow(() -> new TrimfanException(
-                        Code.FAILED_PRECONDITION,
-                        "neither valkey-server nor redis-server is on PATH; install one, or use SQLite"));
+        this.nodes = layout.getNodes(NodeRole.FEATURE_STORE);
     }
 
     String createUri(String clientId) {
-        StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
-        if (!isSharded()) {
-            // Writers sync the server's files themselves. With appendfsync always, readers would wait for each fsync.
-            Path directory = layout.getDirectory()
-                    .getDataDirectory(shards.getFirst().id())
-                    .resolve("appendonlydir");
-            query.add("aof_directory="
-                    + QUERY_ESCAPER.escape(directory.toAbsolutePath().toString()));
-        }
-        if (secrets.security() != Security.NONE) {
-            query.add("password_file="
-                    + QUERY_ESCAPER.escape(secrets.getStorePasswordFile().toString()));
-        }
-        TlsFiles tls = secrets.findTlsFiles();
-        if (tls != null) {
-            query.add("ca_file=" + QUERY_ESCAPER.escape(tls.caCertificate().toString()));
-        }
-        return (tls == null ? "valkey://" : "valkeys://")
-                + layout.joinAddresses(clientId, NodeRole.FEATURE_STORE)
-                + query;
+        // Writers sync a single server's files themselves. With appendfsync always, readers would wait for each fsync.
+        Path aofDirectory = nodes.size() > 1
+                ? null
+                : layout.getDirectory().getDataDirectory(nodes.getFirst().id()).resolve("appendonlydir");
+        return StoreNode.createUri(
+                layout.joinAddresses(clientId, NodeRole.FEATURE_STORE),
+                aofDirectory,
+                findPasswordFile(),
+                secrets.findTlsFiles());
     }
 
-    Arguments createCommand(Node shard) {
-        Arguments command = new Arguments(getServerProgram().toString())
-                .add("--include", secrets.security() == Security.NONE ? null : secrets.getStoreConfigurationFile())
-                .add("--bind", Node.HOST)
-                .add("--dir", layout.getDirectory().getDataDirectory(shard.id()))
-                .add("--save", "")
-                .add("--appendonly", "yes")
-                .add("--appendfsync", isSharded() ? "always" : "no")
-                .add("--auto-aof-rewrite-min-size", "4gb");
-        TlsFiles tls = secrets.findTlsFiles();
-        if (tls == null) {
-            command.add("--port", shard.address().getPort());
-        } else {
-            command.add("--port", 0)
-                    .add("--tls-port", shard.address().getPort())
-                    .add("--tls-cert-file", tls.certificate())
-                    .add("--tls-key-file", tls.privateKey())
-                    .add("--tls-ca-cert-file", tls.caCertificate())
-                    .add("--tls-auth-clients", "no")
-                    .add("--tls-cluster", "yes");
-        }
-        if (isSharded()) {
-            command.add("--cluster-enabled", "yes")
-                    .add("--cluster-port", shard.ports().getLast())
-                    .add(
-                            "--cluster-announce-ip",
-                            layout.getAdvertisedAddress(shard).getHost())
-                    .add("--cluster-require-full-coverage", "no")
-                    .add("--cluster-allow-reads-when-down", "yes");
-        }
-        return command;
+    Arguments createArguments(Node node, StoreSpec.Valkey spec) {
+        List<Node> members = nodes.stream()
+                .sorted(Comparator.comparingInt(member -> nodes.indexOf(member) % spec.shardCount()))
+                .toList();
+        return new Arguments()
+                .add("--id", members.indexOf(node) + 1)
+                .add("--members", members.stream().map(this::formatMember).collect(joining(",")))
+                .add("--replicas", spec.replicaCount())
+                .add("--data-directory", layout.getDirectory().getDataDirectory(node.id()))
+                .add("--host", Node.HOST)
+                .add("--server", StoreNode.getServerProgram())
+                .add("--password-file", findPasswordFile())
+                .add("--credentials", secrets.findCredentialsFile())
+                .addAll(nodes.size() > 1 ? List.of() : List.of("--writers-sync"));
     }
 
-    /** Whether {@code shard} has loaded its data and accepts commands. */
-    boolean isReady(Node shard) {
-        try {
-            return sendCommand(shard, "PING").equals("PONG");
-        } catch (TrimfanException _) {
-            return false;
-        }
+    private String formatMember(Node node) {
+        List<Integer> ports = node.ports();
+        return "%s:%d:%d"
+                .formatted(
+                        nodes.size() > 1 ? layout.getAdvertisedAddress(node) : node.address(),
+                        ports.get(1),
+                        ports.size() > 2 ? ports.get(2) : 0);
     }
 
-    /** Divides the slots among new shards and introduces them to each other. */
-    void formCluster() {
-        if (!isSharded()) {
-            return;
-        }
-        for (int index = 0; index < shards.size(); index++) {
-            Node shard = shards.get(index);
-            int firstSlot = SLOT_COUNT * index / shards.size();
-            int lastSlot = SLOT_COUNT * (index + 1) / shards.size() - 1;
-            sendCommand(shard, "CLUSTER", "ADDSLOTSRANGE", firstSlot, lastSlot);
-            for (Node peer : shards.subList(0, index)) {
-                String host = layout.getAdvertisedAddress(peer).getHost();
-                sendCommand(
-                        shard,
-                        "CLUSTER",
-                        "MEET",
-                        host,
-                        peer.ports().getFirst(),
-                        peer.ports().getLast());
-            }
-        }
+    private @Nullable Path findPasswordFile() {
+        return secrets.security() == Security.NONE ? null : secrets.getStorePasswordFile();
     }
 
-    /** Whether {@code shard} knows the owner of every key. */
-    boolean hasJoinedCluster(Node shard) {
-        return !isSharded()
-                || sendCommand(shard, "CLUSTER", "INFO")
-                        .lines()
-                        .toList()
-                        .containsAll(List.of("cluster_state:ok", "cluster_slots_ok:" + SLOT_COUNT));
+    /** Whether {@code node} has caught up and accepts commands. */
+    boolean isReady(Node node) {
+        return sendPing(node).equals("PONG");
     }
 
-    private boolean isSharded() {
-        return shards.size() > 1;
+    /** Whether {@code node} has loaded its data, and is not allowed to answer yet. */
+    boolean isClosed(Node node) {
+        return sendPing(node).contains("NOPERM");
     }
 
-    private String sendCommand(Node shard, Object... words) {
-        Arguments command = new Arguments(getServerProgram().toString().replaceFirst("server$", "cli"))
+    /** Returns the reply, or why there is none. */
+    private String sendPing(Node node) {
+        Arguments command = new Arguments(
+                        StoreNode.getServerProgram().toString().replaceFirst("server$", "cli"))
                 .add("-h", Node.HOST)
-                .add("-p", shard.address().getPort());
+                .add("-p", node.address().getPort());
         TlsFiles tls = secrets.findTlsFiles();
         if (tls != null) {
             command.addAll(List.of("--tls")).add("--cacert", tls.caCertificate());
         }
-        ProcessBuilder client = new ProcessBuilder(
-                command.addAll(Stream.of(words).map(Object::toString).toList()).toList());
-        if (secrets.security() != Security.NONE) {
-            try {
-                client.environment().put("REDISCLI_AUTH", Files.readString(secrets.getStorePasswordFile(), UTF_8));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        ProcessBuilder client =
+                new ProcessBuilder(command.addAll(List.of("PING")).toList());
+        if (findPasswordFile() != null) {
+            client.environment().put("REDISCLI_AUTH", StorePassword.readPassword(findPasswordFile()));
         }
-        return Processes.runCommand(client);
+        try {
+            return Processes.runCommand(client);
+        } catch (TrimfanException e) {
+            return e.toString();
+        }
     }
 }

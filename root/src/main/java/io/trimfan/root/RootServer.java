@@ -1,6 +1,7 @@
 package io.trimfan.root;
 
 import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import io.trimfan.core.deployment.RootRecord;
@@ -14,6 +15,7 @@ import io.trimfan.root.engine.LaneRuntime;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.warmup.RootWarmUp;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.ShardState;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.NettyConnector;
 import io.trimfan.transport.netty.SenderPool;
@@ -62,6 +64,15 @@ public final class RootServer implements AutoCloseable {
                 new SplittableRandom().nextLong());
         engine = new ScoringEngine(settings, runtimes, store::startFetch, registry::isConnected, meterRegistry);
         meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);
+        for (ShardState.Status status : ShardState.Status.values()) {
+            meterRegistry.gauge(
+                    "trimfan.root.store.shards",
+                    Tags.of("state", status.toString()),
+                    store,
+                    source -> source.getShardStates().stream()
+                            .filter(shard -> shard.status() == status)
+                            .count());
+        }
     }
 
     /**

@@ -33,12 +33,12 @@ final class BackedFeatureStore implements FeatureStore {
     private final SecureRandom random = new SecureRandom();
     private final StoreBackend backend;
     private final LayoutCache layouts;
-    private final WriteQueue writeQueue;
+    private final ChangeWriter writer;
 
     BackedFeatureStore(StoreBackend backend) {
         this.backend = backend;
         layouts = new LayoutCache(backend);
-        writeQueue = new WriteQueue(changes -> backend.applyChanges(changes, layouts));
+        writer = backend.createWriter(layouts);
     }
 
     @Override
@@ -114,7 +114,7 @@ final class BackedFeatureStore implements FeatureStore {
                 throw new TrimfanException(
                         Code.TOO_LARGE, "a batch has %d entities, the limit is %d", entityCount, MAX_BATCH_SIZE);
             }
-            return writeQueue.submitChanges(
+            return writer.submitChanges(
                     IntStream.range(0, entityCount).mapToObj(changeFactory).toList());
         });
     }
@@ -135,6 +135,11 @@ final class BackedFeatureStore implements FeatureStore {
         });
     }
 
+    @Override
+    public List<ShardState> getShardStates() {
+        return backend.getShardStates();
+    }
+
     private static void checkScope(Scope scope) {
         if (!scope.isStored()) {
             throw invalidArgument("scope '%s' is not stored, expected user or candidate", scope);
@@ -143,7 +148,7 @@ final class BackedFeatureStore implements FeatureStore {
 
     @Override
     public void close() {
-        writeQueue.close();
+        writer.close();
         backend.close();
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The rows of users and candidates. Thread-safe. Only {@link #open} and {@link #close} block.
  *
  * <p>Futures complete on the store's own threads, so their callbacks must not block. They fail with a {@link
- * TrimfanException}. The writes and deletions of one instance are applied in call order. Each is atomic per entity; a
+ * TrimfanException}. One instance applies the writes and deletions of an entity in call order. Each is atomic per entity; a
  * call that fails may have been applied to any of its entities, and is safe to repeat.
  */
 public interface FeatureStore extends AutoCloseable {
@@ -52,6 +52,9 @@ public interface FeatureStore extends AutoCloseable {
 
     /** Returns up to {@code maxRowCount} rows, selected independently of ID order, age and content. */
     CompletableFuture<List<Row>> sampleRows(Scope scope, int maxRowCount);
+
+    /** Returns the latest state of each shard of a Valkey or Redis store, and nothing for SQLite. */
+    List<ShardState> getShardStates();
 
     /** Releases threads and connections. Unacknowledged writes fail. */
     @Override

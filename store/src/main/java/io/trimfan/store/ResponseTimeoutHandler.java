@@ -10,8 +10,8 @@ import io.netty.channel.ChannelHandlerContext;
 import java.time.Duration;
 
 /**
- * Closes a channel that has pending commands and receives no bytes until a timeout. Lettuce then reconnects and
- * fails those commands. TCP does not detect a peer that acknowledges bytes and never responds.
+ * Closes a channel that has pending commands and receives no bytes until a timeout. Lettuce then fails those
+ * commands. TCP does not detect a peer that acknowledges bytes and never responds.
  */
 final class ResponseTimeoutHandler extends ChannelDuplexHandler {
     /** Longer than a read's timeout, so that a reconnection does not fail a read that is merely slow. */

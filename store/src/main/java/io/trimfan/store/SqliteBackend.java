@@ -102,7 +102,16 @@ final class SqliteBackend implements StoreBackend {
     }
 
     @Override
-    public Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
+    public List<ShardState> getShardStates() {
+        return List.of();
+    }
+
+    @Override
+    public ChangeWriter createWriter(LayoutCache layouts) {
+        return new WriteQueue(changes -> applyChanges(changes, layouts));
+    }
+
+    private Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
         BitSet existed = new BitSet();
         try {
             writeConnection.runTransaction(() -> {

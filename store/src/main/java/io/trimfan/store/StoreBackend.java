@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A database that holds encoded rows by scope and ID, and the group layouts that decode them. */
 interface StoreBackend extends AutoCloseable {
     /**
-     * The outcome of {@link #applyChanges}.
+     * The outcome of {@link ChangeWriter#submitChanges}.
      *
      * @param existed the indices of the changes whose entity had a row
      * @param synced completes when the changes are durable
@@ -32,11 +32,11 @@ interface StoreBackend extends AutoCloseable {
     /** Returns up to {@code maxIdCount} distinct IDs. Never blocks. */
     CompletableFuture<long[]> sampleIds(Scope scope, int maxIdCount);
 
-    /**
-     * Applies {@code changes} in order, each after the layouts that it uses, and blocks until readers can see them.
-     * Only the writer thread calls this.
-     */
-    Commit applyChanges(List<RowChange> changes, LayoutCache layouts);
+    /** Called once. The caller closes the writer before this backend. */
+    ChangeWriter createWriter(LayoutCache layouts);
+
+    /** Returns nothing for a store without servers. Never blocks. */
+    List<ShardState> getShardStates();
 
     @Override
     void close();

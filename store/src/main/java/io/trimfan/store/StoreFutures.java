@@ -3,12 +3,17 @@ package io.trimfan.store;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +45,36 @@ public final class StoreFutures {
     /** Completes when all {@code operations} are done, and fails if any has failed. */
     static CompletableFuture<Void> combineAll(Stream<? extends CompletableFuture<?>> operations) {
         return CompletableFuture.allOf(operations.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Completes once {@code quorum} of {@code votes} have succeeded, and fails as soon as that is impossible. */
+    static CompletableFuture<Void> combineQuorum(List<? extends CompletableFuture<?>> votes, int quorum) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        AtomicInteger successCount = new AtomicInteger();
+        AtomicInteger failureCount = new AtomicInteger();
+        for (CompletableFuture<?> vote : votes) {
+            var _ = vote.whenComplete((_, failure) -> {
+                if (failure == null && successCount.incrementAndGet() == quorum) {
+                    result.complete(null);
+                } else if (failure != null && failureCount.incrementAndGet() > votes.size() - quorum) {
+                    result.completeExceptionally(failure);
+                }
+            });
+        }
+        return quorum == 0 ? CompletableFuture.completedFuture(null) : result;
+    }
+
+    /** Blocks until {@code operation} has succeeded or failed, or for {@code timeout}. Returns whether it succeeded. */
+    @CanIgnoreReturnValue
+    static boolean awaitSuccess(CompletableFuture<?> operation, Duration timeout) {
+        return operation
+                .handle((_, failure) -> failure == null)
+                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+
+    static boolean hasElapsed(long startNanos, Duration duration) {
+        return System.nanoTime() - startNanos >= duration.toNanos();
     }
 
     static TrimfanException translateFailure(Throwable failure) {

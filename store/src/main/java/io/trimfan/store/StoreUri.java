@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
+import io.trimfan.core.TrimfanException;
 import java.net.URLDecoder;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +31,9 @@ sealed interface StoreUri {
      *     {@code appendfsync no} this is as durable as {@code appendfsync always}, and no read waits for an fsync. Off
      *     by default, because it requires a standalone server on this machine; set it for such a server. See
      *     journal/feature-store.md.
+     * @param rebuildable whether the user's pipeline can write every row again. Such a store needs no persistence,
+     *     takes writes while a replica is down, and is read whatever its history. Off by default, because it may lose
+     *     acknowledged writes; set it for a store that is only a cache. See journal/store-safety.md.
      */
     record Valkey(
             List<HostAndPort> addresses,
@@ -37,12 +41,12 @@ sealed interface StoreUri {
             @Nullable String username,
             @Nullable Path passwordFile,
             @Nullable Tls tls,
-            @Nullable Path aofDirectory)
+            @Nullable Path aofDirectory,
+            boolean rebuildable)
             implements StoreUri {
-        static final String PASSWORD_VARIABLE = "TRIMFAN_FEATURE_STORE_PASSWORD";
         private static final int DEFAULT_PORT = 6379;
         private static final List<String> PARAMETERS =
-                List.of("password_file", "ca_file", "cert_file", "key_file", "aof_directory");
+                List.of("password_file", "ca_file", "cert_file", "key_file", "aof_directory", "durability");
         private static final Pattern SYNTAX = Pattern.compile("(?:valkey|redis)(?<tls>s)?://(?:(?<user>[^@/?]*)@)?"
                 + "(?<addresses>[^@/?]+)(?:/(?<database>\\d{1,5})?)?(?:\\?(?<query>[^@]*))?");
 
@@ -51,7 +55,7 @@ sealed interface StoreUri {
             if (username != null && username.contains(":")) {
                 throw invalidArgument(
                         "a feature store URI must not contain a password; add ?password_file=FILE or set %s",
-                        PASSWORD_VARIABLE);
+                        StorePassword.VARIABLE);
             }
             Map<String, String> parameters = Splitter.on('&')
                     .omitEmptyStrings()
@@ -81,7 +85,21 @@ sealed interface StoreUri {
                     username == null ? null : decodeComponent(username),
                     findPath(parameters, "password_file"),
                     parts.group("tls") == null ? null : tls,
-                    findPath(parameters, "aof_directory"));
+                    findPath(parameters, "aof_directory"),
+                    isRebuildable(parameters.getOrDefault("durability", "durable")));
+        }
+
+        private static boolean isRebuildable(String durability) {
+            if (!durability.equals("durable") && !durability.equals("rebuildable")) {
+                throw invalidArgument(
+                        "the feature store URI has durability=%s, expected durable or rebuildable", durability);
+            }
+            return durability.equals("rebuildable");
+        }
+
+        static TrimfanException createSentinelError() {
+            return invalidArgument("Sentinel is not supported as a feature store; use a Cluster, or an address that"
+                    + " always leads to the primary");
         }
 
         private static @Nullable Path findPath(Map<String, String> parameters, String name) {
@@ -109,6 +127,9 @@ sealed interface StoreUri {
     static StoreUri parse(String uri) {
         if (uri.startsWith(Sqlite.PREFIX) && !uri.equals(Sqlite.PREFIX)) {
             return new Sqlite(Path.of(uri.substring(Sqlite.PREFIX.length())).toAbsolutePath());
+        }
+        if (uri.matches("(?s)[a-z]+[-+]sentinel://.*|sentinel://.*")) {
+            throw Valkey.createSentinelError();
         }
         Matcher parts = Valkey.SYNTAX.matcher(uri);
         if (!parts.matches()) {

@@ -1,13 +1,13 @@
 package io.trimfan.store;
 
-import static io.trimfan.core.TrimfanException.invalidArgument;
-
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
 import io.trimfan.core.catalog.Scope;
-import io.trimfan.store.ValkeyConnector.Connection;
-import io.trimfan.store.ValkeyConnector.Timeouts;
+import io.trimfan.store.ShardState.Status;
+import io.trimfan.store.ValkeyNode.Purpose;
+import io.trimfan.store.ValkeyTopology.Shard;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +24,6 @@ import org.jspecify.annotations.Nullable;
  * so a late fetch is repeated on a second one. A cluster's shard can stall too, so its replicas are asked as well.
  */
 final class ValkeyBackend implements StoreBackend {
-
-    /** Otherwise the reads that wait for one silent shard would reach MAX_PENDING_READS, and stop those of all shards. */
-    private static final Duration SHARD_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
-
-    private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofSeconds(1);
-
     private static final int MAX_PENDING_READS = 1024;
 
     private static final Duration HEDGE_DELAY = Duration.ofMillis(30);
@@ -39,75 +32,50 @@ final class ValkeyBackend implements StoreBackend {
 
     private static final int KEYS_PER_SCAN = 1000;
 
-    private final ValkeyConnector connector;
-    private final Connection readConnection;
-    private final Connection hedgeConnection;
+    private static final Duration ANCHOR_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    private final ValkeyTopology topology;
+    private final ValkeyLayouts storedLayouts;
+    private final ValkeyReplicas replicas;
+    private final @Nullable AofSyncer aofSyncer;
     private final ReadLimiter firstAttempts = new ReadLimiter(MAX_PENDING_READS);
     private final ReadLimiter rowHedges = new ReadLimiter(MAX_PENDING_HEDGES);
 
     /** Separate from rowHedges, because every fetch that needs a layout waits for the same read. */
     private final ReadLimiter layoutHedges = new ReadLimiter(MAX_PENDING_HEDGES);
 
-    private final ValkeyWriter writer;
-
-    /** Null for a standalone server. */
-    private final @Nullable ValkeyReplicas replicas;
-
-    private ValkeyBackend(ValkeyConnector connector, StoreUri.Valkey uri) {
-        if (connector.isCluster() && (uri.aofDirectory() != null || uri.database() != 0)) {
-            throw invalidArgument(
-                    "the feature store at %s is a cluster, which supports neither aof_directory nor a database number",
-                    uri.addresses());
-        }
-        if (!connector.isCluster() && uri.addresses().size() > 1) {
-            throw invalidArgument("the feature store at %s is not a cluster, expected one address", uri.addresses());
-        }
-        this.connector = connector;
-        Timeouts timeouts = new Timeouts(Duration.ZERO, UNACKNOWLEDGED_TIMEOUT);
-        readConnection = connector.openConnection(
-                timeouts, connector.isCluster() ? SHARD_RESPONSE_TIMEOUT : ResponseTimeoutHandler.DEFAULT_TIMEOUT);
-        hedgeConnection = connector.openConnection(timeouts, ResponseTimeoutHandler.DEFAULT_TIMEOUT);
-        writer = new ValkeyWriter(connector, uri.aofDirectory());
-        ValkeyShards shards = hedgeConnection.shards();
-        replicas = shards == null ? null : ValkeyReplicas.start(connector, shards);
+    private ValkeyBackend(ValkeyTopology topology, StoreUri.Valkey uri) {
+        this.topology = topology;
+        storedLayouts = new ValkeyLayouts(topology);
+        replicas = new ValkeyReplicas(topology);
+        aofSyncer = uri.aofDirectory() == null ? null : new AofSyncer(uri.aofDirectory());
     }
 
     static ValkeyBackend open(StoreUri.Valkey uri) {
-        ValkeyConnector connector = new ValkeyConnector(uri);
-        try {
-            return new ValkeyBackend(connector, uri);
-        } catch (RuntimeException e) {
-            connector.close();
-            throw StoreFutures.translateFailure(e);
-        }
+        return new ValkeyBackend(ValkeyTopology.open(uri), uri);
     }
 
     @Override
     public EncodedFetch startFetch(Scope scope, long[] ids) {
-        ValkeyRead read = new ValkeyRead(connector.isCluster(), scope, ids);
-        CompletableFuture<byte[] @Nullable []> firstAttempt =
-                firstAttempts.submitRead(() -> read.dispatchCommands(readConnection));
+        ValkeyRead read = new ValkeyRead(topology, scope, ids);
+        CompletableFuture<byte[] @Nullable []> firstAttempt = firstAttempts.submitRead(read::readAll);
         CompletableFuture<Boolean> lateness = detectLateness(firstAttempt);
         return new EncodedFetch(
-                hedgeRead(
-                        firstAttempt,
-                        lateness,
-                        rowHedges,
-                        () -> read.repeatUnanswered().dispatchCommands(hedgeConnection)),
-                lateness.thenCompose(late -> late && replicas != null
-                        ? replicas.fetchFallbackRows(read, scope, ids)
+                hedgeRead(firstAttempt, lateness, rowHedges, read::repeatUnanswered),
+                lateness.thenCompose(late -> late && topology.isCluster()
+                        ? replicas.fetchFallbackRows(read)
                         : CompletableFuture.completedFuture(List.of())));
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId) {
-        Function<Connection, CompletableFuture<Optional<byte[]>>> read = connection -> connection
-                .commands()
-                .hget(ValkeyKeys.encodeLayoutsKey(), ValkeyKeys.encodeLayoutField(layoutId))
-                .toCompletableFuture()
-                .thenApply(Optional::ofNullable);
-        CompletableFuture<Optional<byte[]>> firstAttempt = firstAttempts.submitRead(() -> read.apply(readConnection));
-        return hedgeRead(firstAttempt, detectLateness(firstAttempt), layoutHedges, () -> read.apply(hedgeConnection));
+        CompletableFuture<Optional<byte[]>> firstAttempt =
+                firstAttempts.submitRead(() -> storedLayouts.fetchLayout(layoutId, Purpose.READ));
+        return hedgeRead(
+                firstAttempt,
+                detectLateness(firstAttempt),
+                layoutHedges,
+                () -> storedLayouts.fetchLayout(layoutId, Purpose.HEDGE));
     }
 
     /** Completes with true as soon as {@code attempt} has failed or has taken HEDGE_DELAY. */
@@ -131,40 +99,72 @@ final class ValkeyBackend implements StoreBackend {
         return result;
     }
 
-    // SCAN visits keys in hash order, so its first keys are a uniform sample.
+    // SCAN visits keys in hash order, and slots are hashes too, so the first keys are a uniform sample.
     @Override
     public CompletableFuture<long[]> sampleIds(Scope scope, int maxIdCount) {
-        return scanIds(scope, maxIdCount, ScanCursor.INITIAL, new LinkedHashSet<>());
+        Set<Long> ids = new LinkedHashSet<>();
+        CompletableFuture<Void> scans = CompletableFuture.completedFuture(null);
+        for (Shard shard : topology.getShards()) {
+            scans = scans.thenCompose(_ -> scanIds(shard, scope, maxIdCount, ScanCursor.INITIAL, ids));
+        }
+        return scans.thenApply(
+                _ -> ids.stream().limit(maxIdCount).mapToLong(Long::longValue).toArray());
     }
 
-    private CompletableFuture<long[]> scanIds(Scope scope, int maxIdCount, ScanCursor cursor, Set<Long> ids) {
+    private CompletableFuture<Void> scanIds(
+            Shard shard, Scope scope, int maxIdCount, ScanCursor cursor, Set<Long> ids) {
+        if (cursor.isFinished() || ids.size() >= maxIdCount) {
+            return CompletableFuture.completedFuture(null);
+        }
         ScanArgs arguments =
                 ScanArgs.Builder.matches(ValkeyKeys.getRowPrefix(scope) + "*").limit(KEYS_PER_SCAN);
         return firstAttempts
-                .submitRead(() -> readConnection.commands().scan(cursor, arguments))
+                .submitRead(() -> shard.primary()
+                        .getProvenConnection(Purpose.READ)
+                        .thenCompose(connection -> connection.getCommands().scan(cursor, arguments)))
                 .thenCompose(page -> {
                     page.getKeys().forEach(key -> ids.add(ValkeyKeys.decodeRowKey(scope, key)));
-                    return page.isFinished() || ids.size() >= maxIdCount
-                            ? CompletableFuture.completedFuture(ids.stream()
-                                    .limit(maxIdCount)
-                                    .mapToLong(Long::longValue)
-                                    .toArray())
-                            : scanIds(scope, maxIdCount, page, ids);
+                    return scanIds(shard, scope, maxIdCount, page, ids);
                 });
     }
 
     @Override
-    public Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
-        Commit commit = writer.applyChanges(changes, layouts);
-        if (replicas != null) {
-            replicas.recordChanges(changes);
+    public ChangeWriter createWriter(LayoutCache layouts) {
+        ShardCommit.Context context = new ShardCommit.Context(topology, storedLayouts, layouts, aofSyncer);
+        Supplier<WriteQueue> laneFactory = () -> new WriteQueue(new ValkeyWriter(context)::applyChanges);
+        if (!topology.isCluster()) {
+            return laneFactory.get();
         }
-        return commit;
+        topology.repeatTask(ANCHOR_CHECK_INTERVAL, () -> commitNewAnchors(context));
+        return new WriteLanes(topology, laneFactory);
+    }
+
+    /** A shard's history leaves with its slot. Until the next commit, nothing would reveal a loss on that shard. */
+    private void commitNewAnchors(ShardCommit.Context context) {
+        Witnesses witnesses = topology.getWitnesses();
+        if (witnesses.getRequiredCommits(ValkeyTopology.createAllSlots()).isEmpty()) {
+            return;
+        }
+        for (Shard shard : topology.getShards()) {
+            BitSet anchor = new BitSet();
+            anchor.set(shard.anchorSlot());
+            if (witnesses.getRequiredCommits(anchor).isEmpty()
+                    && shard.primary().getMonitor().getLatestProof().status() == Status.PROVEN) {
+                var _ = ShardCommit.prepare(context, shard.primary(), List.of()).run(false, false);
+            }
+        }
+    }
+
+    @Override
+    public List<ShardState> getShardStates() {
+        return topology.getShardStates();
     }
 
     @Override
     public void close() {
-        writer.close();
-        connector.close();
+        if (aofSyncer != null) {
+            aofSyncer.close();
+        }
+        topology.close();
     }
 }

@@ -4,13 +4,25 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lettuce.core.cluster.SlotHash;
 import io.trimfan.core.catalog.Scope;
-import java.util.BitSet;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
-/** The key space: a string {@code trimfan:SCOPE:ID} per row, and one hash of layouts by hexadecimal ID. */
-final class ValkeyKeys {
+/**
+ * The key space: a string {@code trimfan:SCOPE:ID} per row, and a hash of layouts by hexadecimal ID. Every key of a
+ * cluster belongs to a hash slot, so a shard keeps its own keys in one of its slots, the anchor slot.
+ */
+public final class ValkeyKeys {
+    static final int NO_SLOT = -1;
+
     private static final String PREFIX = "trimfan:";
+
+    /** Odd, and the slot count over the golden ratio, so its multiples visit every slot and spread evenly. */
+    private static final int ANCHOR_STRIDE = 10_125;
+
+    private static final Map<Integer, String> HASH_TAGS_BY_SLOT = new ConcurrentHashMap<>();
 
     private ValkeyKeys() {}
 
@@ -22,25 +34,54 @@ final class ValkeyKeys {
         return (getRowPrefix(scope) + id).getBytes(US_ASCII);
     }
 
-    static int getSlot(Scope scope, long id) {
+    public static int getSlot(Scope scope, long id) {
         return SlotHash.getSlot(encodeRowKey(scope, id));
     }
 
-    /** Returns the hash slots that a commit of {@code changes} may write to. */
-    static BitSet getSlots(List<RowChange> changes) {
-        BitSet slots = new BitSet();
-        slots.set(SlotHash.getSlot(encodeLayoutsKey()));
-        changes.forEach(change -> slots.set(getSlot(change.scope(), change.id())));
-        return slots;
-    }
-
-    static long decodeRowKey(Scope scope, byte[] key) {
+    public static long decodeRowKey(Scope scope, byte[] key) {
         return Long.parseLong(
                 new String(key, US_ASCII).substring(getRowPrefix(scope).length()));
     }
 
+    /** Returns the first owned slot in a fixed, scattered order, which moving a range of slots rarely changes. */
+    static int selectAnchorSlot(IntPredicate isOwned) {
+        return IntStream.rangeClosed(1, SlotHash.SLOT_COUNT)
+                .map(index -> index * ANCHOR_STRIDE % SlotHash.SLOT_COUNT)
+                .filter(isOwned)
+                .findFirst()
+                .orElse(NO_SLOT);
+    }
+
+    /** Returns the text, in braces, that assigns a key to {@code slot}. */
+    public static String getHashTag(int slot) {
+        return HASH_TAGS_BY_SLOT.computeIfAbsent(
+                slot,
+                _ -> IntStream.iterate(0, number -> number + 1)
+                        .mapToObj(number -> "{" + number + "}")
+                        .filter(tag -> SlotHash.getSlot(tag) == slot)
+                        .findFirst()
+                        .orElseThrow());
+    }
+
+    static byte[] encodeHistoryKey(int anchorSlot) {
+        return encodeShardKey("history", anchorSlot);
+    }
+
+    static byte[] encodeWitnessKey(int anchorSlot) {
+        return encodeShardKey("witness", anchorSlot);
+    }
+
     static byte[] encodeLayoutsKey() {
         return (PREFIX + "layouts").getBytes(US_ASCII);
+    }
+
+    /** Returns the key of a shard's copy of the layouts. */
+    static byte[] encodeLayoutsKey(int anchorSlot) {
+        return encodeShardKey("layouts", anchorSlot);
+    }
+
+    private static byte[] encodeShardKey(String name, int anchorSlot) {
+        return (PREFIX + name + ":v1:" + getHashTag(anchorSlot)).getBytes(US_ASCII);
     }
 
     static byte[] encodeLayoutField(long layoutId) {

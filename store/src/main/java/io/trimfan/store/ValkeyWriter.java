@@ -1,189 +1,143 @@
 package io.trimfan.store;
 
-import static io.trimfan.store.StoreFutures.awaitResult;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.joining;
+import static io.trimfan.store.StoreFutures.hasElapsed;
 
-import com.google.common.collect.Lists;
-import com.google.common.io.Resources;
-import io.lettuce.core.ScriptOutputType;
-import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
-import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.row.GroupLayout;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.store.PendingChange.Stage;
 import io.trimfan.store.StoreBackend.Commit;
-import io.trimfan.store.ValkeyConnector.Timeouts;
-import io.trimfan.store.ValkeyShards.Shard;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.file.Path;
+import io.trimfan.store.ValkeyTopology.Shard;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Applies changes with a server-side script, which merges groups atomically and without a round trip. */
-final class ValkeyWriter implements AutoCloseable {
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+/** Routes the changes of one lane to their primaries, and repeats those that no server has run. Not thread-safe. */
+final class ValkeyWriter {
+    /** Covers a failover of the servers that {@code trimfan store} runs. */
+    private static final Duration CLUSTER_RETRY_TIMEOUT = Duration.ofSeconds(10);
 
-    /** A script blocks the server's readers while it runs, for about 8 microseconds per row. */
-    private static final int ROWS_PER_COMMAND = 64;
+    private static final Duration STANDALONE_RETRY_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
-    /** Sent with every call: retrying an EVALSHA after NOSCRIPT would reorder pipelined writes. */
-    private static final byte[] SCRIPT = loadScript();
+    private record Entity(Scope scope, long id) {}
 
-    private final RedisClusterAsyncCommands<byte[], byte[]> connection;
-    private final @Nullable ValkeyShards shards;
-    private final @Nullable AofSyncer aofSyncer;
-    private final int rowsPerCommand;
+    private record Route(ValkeyNode node, boolean asking) {}
+
+    private final ShardCommit.Context context;
+    private final ValkeyTopology topology;
     private boolean lastCommitFoundRows;
 
-    ValkeyWriter(ValkeyConnector connector, @Nullable Path aofDirectory) {
-        ValkeyConnector.Connection opened = connector.openConnection(new Timeouts(TIMEOUT, TIMEOUT));
-        connection = opened.commands();
-        shards = opened.shards();
-        aofSyncer = aofDirectory == null ? null : new AofSyncer(aofDirectory);
-        // In a cluster, all keys of a command must be in one hash slot.
-        rowsPerCommand = connector.isCluster() ? 1 : ROWS_PER_COMMAND;
+    ValkeyWriter(ShardCommit.Context context) {
+        this.context = context;
+        topology = context.topology();
     }
 
-    /** See {@link StoreBackend#applyChanges}. */
-    Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
-        if (shards == null) {
-            return sendChanges(changes, layouts);
-        }
-        // If the topology changes meanwhile, a command may have gone to the old or to the new primary.
-        BitSet slots = ValkeyKeys.getSlots(changes);
-        Set<Shard> writtenShards = new HashSet<>(shards.getShards(slots));
-        Commit commit = sendChanges(changes, layouts);
-        writtenShards.addAll(shards.getShards(slots));
-        awaitResult(StoreFutures.combineAll(
-                writtenShards.stream().map(shard -> ReplicationWaiter.start(shards, shard, TIMEOUT))));
-        return commit;
-    }
-
-    private Commit sendChanges(List<RowChange> changes, LayoutCache layouts) {
-        byte[] aliases = encodeAliases(storeLayouts(layouts.addLayouts(changes)), layouts);
-        boolean insertFirst = !lastCommitFoundRows && areIndependentWrites(changes);
-        List<CompletableFuture<List<Long>>> replies = Lists.partition(changes, rowsPerCommand).stream()
-                .map(partition -> insertFirst ? insertRows(partition, aliases) : sendScript(partition, aliases))
-                .toList();
-        BitSet existed = new BitSet();
-        int changeIndex = 0;
-        // Even after a failure, no command of this commit may be sent during the next.
-        awaitResult(StoreFutures.combineAll(replies.stream()));
-        for (CompletableFuture<List<Long>> reply : replies) {
-            for (long flag : reply.resultNow()) {
-                existed.set(changeIndex++, flag == 1);
+    /** Blocks until every electable copy has {@code changes}. */
+    Commit applyChanges(List<RowChange> changes) {
+        List<PendingChange> allChanges =
+                changes.stream().map(PendingChange::new).toList();
+        List<CompletableFuture<?>> syncs = new ArrayList<>();
+        Duration retryTimeout = topology.isCluster() ? CLUSTER_RETRY_TIMEOUT : STANDALONE_RETRY_TIMEOUT;
+        long firstFailureNanos = 0;
+        List<PendingChange> unfinished = allChanges;
+        for (int attemptCount = 1; !unfinished.isEmpty(); attemptCount++) {
+            TrimfanException failure = runAttempt(unfinished, attemptCount > 1, syncs);
+            unfinished = unfinished.stream()
+                    .filter(pending -> pending.stage != Stage.REPLICATED)
+                    .toList();
+            if (attemptCount == 1) {
+                firstFailureNanos = System.nanoTime();
+            } else if (!unfinished.isEmpty()) {
+                if (hasElapsed(firstFailureNanos, retryTimeout)) {
+                    throw failure != null
+                            ? failure
+                            : new TrimfanException(Code.UNAVAILABLE, "no primary of the feature store accepts a write");
+                }
+                Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
             }
+        }
+        BitSet existed = new BitSet();
+        for (int index = 0; index < allChanges.size(); index++) {
+            existed.set(index, allChanges.get(index).existed);
         }
         lastCommitFoundRows = !existed.isEmpty();
-        return new Commit(existed, requestSync());
+        return new Commit(existed, StoreFutures.combineAll(syncs.stream()));
     }
 
-    /** Whether the order of {@code changes} does not matter. */
-    private static boolean areIndependentWrites(List<RowChange> changes) {
-        Set<Long> ids = HashSet.newHashSet(changes.size());
-        return changes.stream().allMatch(change -> !change.isDeletion() && ids.add(change.id()));
-    }
-
-    /** The first load of a store has nothing to merge, and MSETNX costs the server half as much as the script. */
-    private CompletableFuture<List<Long>> insertRows(List<RowChange> changes, byte[] aliases) {
-        IdentityHashMap<byte[], byte[]> rowsByKey = new IdentityHashMap<>(changes.size());
-        changes.forEach(
-                change -> rowsByKey.put(ValkeyKeys.encodeRowKey(change.scope(), change.id()), change.encodedRow()));
-        return connection
-                .msetnx(rowsByKey)
-                .toCompletableFuture()
-                .thenCompose(inserted -> inserted
-                        ? completedFuture(Collections.nCopies(changes.size(), 0L))
-                        : sendScript(changes, aliases));
-    }
-
-    /**
-     * Stores those of {@code usedLayouts} that are missing, and returns the IDs of all stored layouts. Every commit
-     * checks, because the store may have been flushed or restored since the last.
-     */
-    private Set<Long> storeLayouts(Collection<GroupLayout> usedLayouts) {
-        byte[] key = ValkeyKeys.encodeLayoutsKey();
-        Set<Long> layoutIds =
-                new HashSet<>(Lists.transform(awaitResult(connection.hkeys(key)), ValkeyKeys::decodeLayoutField));
-        for (GroupLayout layout : usedLayouts) {
-            if (layoutIds.add(layout.getId())) {
-                awaitResult(connection.hset(key, ValkeyKeys.encodeLayoutField(layout.getId()), layout.toJson()));
-            }
-        }
-        return layoutIds;
-    }
-
-    /**
-     * Tells the script which layouts have the same group name and therefore replace each other. The result is empty
-     * unless the store has been used with two different catalogs.
-     */
-    private static byte[] encodeAliases(Set<Long> layoutIds, LayoutCache layouts) {
-        ByteBuffer aliases =
-                ByteBuffer.allocate(2 * Long.BYTES * layoutIds.size()).order(ByteOrder.LITTLE_ENDIAN);
-        Map<String, Long> firstIdByName = new HashMap<>();
-        for (long layoutId : layoutIds) {
-            FeatureGroup group = awaitResult(layouts.loadLayout(layoutId)).getGroup();
-            Long firstId = firstIdByName.putIfAbsent(group.scope() + "/" + group.name(), layoutId);
-            if (firstId != null) {
-                aliases.putLong(layoutId).putLong(firstId);
-            }
-        }
-        return Arrays.copyOf(aliases.array(), aliases.position());
-    }
-
-    private CompletableFuture<List<Long>> sendScript(List<RowChange> changes, byte[] aliases) {
-        byte[][] keys = new byte[changes.size()][];
-        byte[][] arguments = new byte[changes.size() + 1][];
-        for (int index = 0; index < keys.length; index++) {
-            RowChange change = changes.get(index);
-            keys[index] = ValkeyKeys.encodeRowKey(change.scope(), change.id());
-            arguments[index] = change.encodedRow();
-        }
-        arguments[keys.length] = aliases;
-        return connection
-                .<List<Long>>eval(SCRIPT, ScriptOutputType.MULTI, keys, arguments)
-                .toCompletableFuture();
-    }
-
-    private CompletableFuture<?> requestSync() {
-        if (aofSyncer == null) {
-            return completedFuture(null);
-        }
-        // The server appends to its file before it reads the next command, and refuses PING if that failed.
-        awaitResult(connection.ping());
-        return aofSyncer.requestSync();
-    }
-
-    @Override
-    public void close() {
-        if (aofSyncer != null) {
-            aofSyncer.close();
-        }
-    }
-
-    private static byte[] loadScript() {
+    /** Returns a failure that left its changes as they were, and throws any other. */
+    private @Nullable TrimfanException runAttempt(
+            List<PendingChange> changes, boolean isRetry, List<CompletableFuture<?>> syncs) {
+        TrimfanException failure = null;
+        Map<Route, List<PendingChange>> changesByRoute = new LinkedHashMap<>();
+        Map<Entity, Route> routesByEntity = new HashMap<>();
+        Map<Integer, Route> routesBySlot = new HashMap<>();
         try {
-            return Resources.readLines(Resources.getResource(ValkeyWriter.class, "apply-changes.lua"), UTF_8).stream()
-                    .map(String::strip)
-                    .filter(line -> !line.startsWith("--"))
-                    .collect(joining("\n"))
-                    .getBytes(UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            for (PendingChange pending : changes) {
+                RowChange change = pending.change;
+                // The unapplied changes of one entity take one route, which keeps them in order.
+                Route route = isRetry && pending.stage == Stage.UNAPPLIED
+                        ? routesByEntity.computeIfAbsent(
+                                new Entity(change.scope(), change.id()), _ -> findRoute(pending, routesBySlot))
+                        : findRoute(pending, routesBySlot);
+                changesByRoute.computeIfAbsent(route, _ -> new ArrayList<>()).add(pending);
+            }
+        } catch (TrimfanException e) {
+            return e;
+        } finally {
+            changes.forEach(pending -> pending.rejection = null);
         }
+        for (var entry : changesByRoute.entrySet()) {
+            ShardCommit commit;
+            try {
+                commit = ShardCommit.prepare(context, entry.getKey().node, entry.getValue());
+            } catch (TrimfanException e) {
+                if (e.getCode() != Code.UNAVAILABLE) {
+                    throw e;
+                }
+                entry.getKey().node.invalidateView();
+                failure = e;
+                continue;
+            }
+            syncs.add(commit.run(entry.getKey().asking, !lastCommitFoundRows));
+        }
+        return failure;
+    }
+
+    private Route findRoute(PendingChange pending, Map<Integer, Route> routesBySlot) {
+        if (pending.successorId != null) {
+            return new Route(findSuccessor(pending.successorId), false);
+        }
+        Rejection rejection = pending.rejection;
+        if (rejection != null && rejection.target() != null) {
+            return new Route(topology.getNode(rejection.target()), rejection.asking());
+        }
+        RowChange change = pending.change;
+        // The topology may change during this attempt, and one entity must not get two routes.
+        return routesBySlot.computeIfAbsent(
+                topology.isCluster() ? ValkeyKeys.getSlot(change.scope(), change.id()) : 0, slot -> {
+                    Shard shard = topology.findShard(slot);
+                    if (shard == null) {
+                        throw ValkeyTopology.createUnroutableError(slot);
+                    }
+                    return new Route(shard.primary(), false);
+                });
+    }
+
+    private ValkeyNode findSuccessor(String replicationId) {
+        for (Shard shard : topology.getShards()) {
+            ServerInfo info = shard.primary().getMonitor().getLatestProof().info();
+            if (info != null && info.isPrimary() && info.getReplicationId().equals(replicationId)) {
+                return shard.primary();
+            }
+        }
+        throw new TrimfanException(Code.UNAVAILABLE, "the feature store's new primary does not answer");
     }
 }

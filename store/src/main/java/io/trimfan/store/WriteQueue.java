@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Group commit: one thread applies the queued batches together, in submission order. Thread-safe. */
-final class WriteQueue implements AutoCloseable {
+final class WriteQueue implements ChangeWriter {
     static final int MAX_QUEUED_BYTES = 256 << 20;
     private static final int MAX_COMMIT_BYTES = 8 << 20;
 
@@ -40,8 +40,8 @@ final class WriteQueue implements AutoCloseable {
         writerThread = Thread.ofPlatform().name("store-writer").daemon().start(this::runWriter);
     }
 
-    /** Returns the commit of {@code changes} alone. Throws if the queue is full. */
-    CompletableFuture<Commit> submitChanges(List<RowChange> changes) {
+    @Override
+    public CompletableFuture<Commit> submitChanges(List<RowChange> changes) {
         long byteCount = changes.stream()
                 .mapToLong(change -> change.encodedRow().length + RowChange.OVERHEAD_BYTES)
                 .sum();
@@ -120,7 +120,6 @@ final class WriteQueue implements AutoCloseable {
         return removed;
     }
 
-    /** Applies the queued batches, and stops the writer thread. */
     @Override
     public void close() {
         synchronized (this) {

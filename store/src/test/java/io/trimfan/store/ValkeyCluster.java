@@ -50,8 +50,7 @@ final class ValkeyCluster implements AutoCloseable {
 
     private ValkeyServer addServer() throws IOException {
         int busPort = ValkeyServer.findFreePort();
-        String options = "--appendonly yes --appendfsync always --repl-diskless-sync-delay 0"
-                + " --cluster-enabled yes --cluster-port " + busPort;
+        String options = "--cluster-enabled yes --cluster-port " + busPort;
         List<ValkeyServer> peers = List.copyOf(servers);
         ValkeyServer server = new ValkeyServer(directory.resolve("server" + servers.size()), options.split(" "));
         servers.add(server);

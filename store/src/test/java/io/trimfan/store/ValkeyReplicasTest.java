@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.cluster.SlotHash;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,22 +123,13 @@ class ValkeyReplicasTest {
     }
 
     @Test
-    void rowWrittenAfterTheCheckpointIsNotReadFromReplica() throws IOException {
-        try (ValkeyConnector connector = new ValkeyConnector((StoreUri.Valkey) StoreUri.parse(primary.getUri()))) {
-            ValkeyReplicas replicas = ValkeyReplicas.start(
-                    connector,
-                    connector
-                            .openConnection(new ValkeyConnector.Timeouts(ValkeyServer.TIMEOUT, ValkeyServer.TIMEOUT))
-                            .shards());
-            assertThat(primary.runCommand("ACL SETUSER default -info")).isEqualTo("+OK");
-            replicas.recordChanges(List.of(RowChange.ofDeletion(CANDIDATE, REPLICATED_IDS[0])));
+    void ownWriteIsNotReadFromReplicaThatLacksIt() throws IOException {
+        disableElections();
+        stopReplication();
+        awaitResult(writeFirstRow());
+        failPrimaryReads();
 
-            ValkeyRead unansweredRead = new ValkeyRead(true, CANDIDATE, REPLICATED_IDS);
-            assertThat(awaitResult(replicas.fetchFallbackRows(unansweredRead, CANDIDATE, REPLICATED_IDS)))
-                    .extracting(FallbackRow::index)
-                    .hasSize(REPLICATED_IDS.length - 1)
-                    .doesNotContain(0);
-        }
+        assertThat(fetchFallbackRows(REPLICATED_IDS[0])).isEmpty();
     }
 
     @Test
@@ -164,13 +157,20 @@ class ValkeyReplicasTest {
     }
 
     @Test
-    void promotedReplicaHasNoLag() throws IOException {
+    void promotedReplicaAnswersWithoutLag() throws IOException {
         primary.sendSignal("STOP");
         assertThat(replica.runCommand("CLUSTER FAILOVER TAKEOVER")).isEqualTo("+OK");
 
-        assertThat(fetchFallbackRows(REPLICATED_IDS))
+        // It answers as a fallback, or as the primary if the store has already learned of the failover.
+        RowFetch fetch = store.startFetch(CANDIDATE, REPLICATED_IDS);
+        List<FallbackRow<Row>> answers = awaitResult(fetch.fallbackRows());
+        assertThat(answers).allMatch(answer -> answer.lagNanos() == 0);
+        assertThat(
+                        answers.isEmpty()
+                                ? Arrays.asList(awaitResult(fetch.rows()))
+                                : Lists.transform(answers, FallbackRow::row))
                 .hasSameSizeAs(REPLICATED_IDS)
-                .allMatch(answer -> answer.lagNanos() == 0);
+                .doesNotContainNull();
     }
 
     @Test
@@ -241,14 +241,40 @@ class ValkeyReplicasTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"STOP", "KILL"})
-    void writeSucceedsWithoutFailedReplica(String signal) throws IOException {
+    void writeSucceedsWithoutFailedReplicaThatIsNotElectable(String signal) throws IOException {
+        disableElections();
+        failReplica(signal);
+
+        assertThat(writeFirstRow()).succeedsWithin(ValkeyServer.TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"STOP", "KILL"})
+    void writeIsRefusedWhileElectableReplicaIsDownUnlessStoreIsRebuildable(String signal) throws IOException {
+        failReplica(signal);
+
+        FeatureStoreContract.assertFailure(writeFirstRow(), Code.UNAVAILABLE, "could be elected without them");
+        try (FeatureStore cache = FeatureStore.open(primary.getUri() + "?durability=rebuildable")) {
+            assertThat(cache.writeRows(CANDIDATE, createWrites(REPLICATED_IDS[0], 1, createGroup("tags"))))
+                    .succeedsWithin(ValkeyServer.TIMEOUT);
+        }
+    }
+
+    private void failReplica(String signal) throws IOException {
         for (ValkeyServer server : cluster.getPrimaries()) {
             assertThat(server.runCommand("CONFIG SET cluster-node-timeout 4000"))
                     .isEqualTo("+OK");
         }
         replica.sendSignal(signal);
+    }
 
-        assertThat(writeFirstRow()).succeedsWithin(ValkeyServer.TIMEOUT);
+    private void disableElections() throws IOException {
+        for (ValkeyServer server : List.of(primary, replica)) {
+            assertThat(server.runCommand("CONFIG SET cluster-replica-no-failover yes"))
+                    .isEqualTo("+OK");
+        }
+        await().atMost(ValkeyServer.TIMEOUT)
+                .until(() -> primary.runCommand("CLUSTER NODES").contains("slave,nofailover"));
     }
 
     private CompletableFuture<long[]> writeFirstRow() {

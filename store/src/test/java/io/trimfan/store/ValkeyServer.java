@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** A real server process on a loopback port. */
 final class ValkeyServer implements AutoCloseable {
@@ -34,6 +33,7 @@ final class ValkeyServer implements AutoCloseable {
         logFile = Files.createDirectories(directory).resolve("server.log");
         command.addAll(List.of(findExecutable().toString(), "--port", Integer.toString(port)));
         command.addAll(List.of("--bind", "127.0.0.1", "--dir", directory.toString(), "--save", ""));
+        command.addAll(List.of("--appendonly", "yes", "--appendfsync", "always", "--repl-diskless-sync-delay", "0"));
         command.addAll(List.of(arguments));
         startProcess();
     }
@@ -44,14 +44,15 @@ final class ValkeyServer implements AutoCloseable {
         }
     }
 
+    /** The build runs these tests once with each server. */
     private static Path findExecutable() {
-        Optional<Path> executable = Stream.of("valkey-server", "redis-server")
-                .flatMap(name -> Splitter.on(File.pathSeparator)
-                        .splitToStream(System.getenv("PATH"))
-                        .map(directory -> Path.of(directory, name)))
+        String name = System.getProperty("trimfan.test.server", "redis-server");
+        Optional<Path> executable = Splitter.on(File.pathSeparator)
+                .splitToStream(System.getenv("PATH"))
+                .map(directory -> Path.of(directory, name))
                 .filter(Files::isExecutable)
                 .findFirst();
-        String message = "neither valkey-server nor redis-server is on PATH";
+        String message = name + " is not on PATH";
         if (!Boolean.parseBoolean(System.getenv("TRIMFAN_REQUIRE_VALKEY"))) {
             assumeTrue(executable.isPresent(), message);
         }
@@ -115,8 +116,8 @@ final class ValkeyServer implements AutoCloseable {
         await().atMost(TIMEOUT).until(() -> readReplicationInfo().hasReached(primary.readReplicationInfo()));
     }
 
-    private ReplicationInfo readReplicationInfo() throws IOException {
-        return ReplicationInfo.parse(runCommand("INFO replication"));
+    ServerInfo readReplicationInfo() throws IOException {
+        return ServerInfo.parse(runCommand("INFO replication"));
     }
 
     @Override

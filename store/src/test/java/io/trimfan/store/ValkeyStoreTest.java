@@ -32,7 +32,7 @@ class ValkeyStoreTest extends FeatureStoreContract {
 
     @Override
     String createStore() throws IOException {
-        server = new ValkeyServer(directory, "--appendonly", "yes", "--appendfsync", "always");
+        server = new ValkeyServer(directory);
         return server.getUri();
     }
 
@@ -73,7 +73,7 @@ class ValkeyStoreTest extends FeatureStoreContract {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"MGET", "HGET"})
+    @ValueSource(strings = {"MGET", "HGET\r"})
     void fetchSucceedsDespiteStalledConnection(String stalledCommand) throws IOException {
         long revision = writeRow(1, createGroup("tags", 1));
 
@@ -107,8 +107,8 @@ class ValkeyStoreTest extends FeatureStoreContract {
 
     @Test
     void restoredBackupRepeatsNoRevisionAndRegainsLayouts() throws IOException {
-        try (ValkeyServer snapshotServer = new ValkeyServer(directory.resolve("snapshots"));
-                FeatureStore writer = FeatureStore.open(snapshotServer.getUri())) {
+        try (ValkeyServer snapshotServer = new ValkeyServer(directory.resolve("snapshots"), "--appendonly", "no");
+                FeatureStore writer = FeatureStore.open(snapshotServer.getUri() + "?durability=rebuildable")) {
             long savedRevision = awaitResult(writer.writeRows(CANDIDATE, createWrites(1, 1, createGroup("saved"))))[0];
             assertThat(snapshotServer.runCommand("SAVE")).isEqualTo("+OK");
             long lostRevision = awaitResult(writer.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags", 1))))[0];

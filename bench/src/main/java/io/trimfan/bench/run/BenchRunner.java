@@ -58,7 +58,7 @@ public final class BenchRunner {
                 .replicaCount(workload.replicaCount())
                 .rootCount(workload.rootCount())
                 .cacheMegabytes(workload.rootCacheMegabytes())
-                .featureStore(StoreSpec.Valkey.isInstalled() ? new StoreSpec.Valkey(1) : new StoreSpec.Sqlite())
+                .featureStore(StoreSpec.Valkey.isInstalled() ? new StoreSpec.Valkey(1, 0) : new StoreSpec.Sqlite())
                 .detached(options.keepRunning());
         if (!options.trimming()) {
             spec.addArguments(NodeRole.ROOT, "--trimming", "off");

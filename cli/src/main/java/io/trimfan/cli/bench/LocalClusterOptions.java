@@ -1,7 +1,5 @@
 package io.trimfan.cli.bench;
 
-import static io.trimfan.core.TrimfanException.invalidArgument;
-
 import io.trimfan.bench.run.RunOptions;
 import io.trimfan.cli.cluster.NodeFlagOptions;
 import io.trimfan.launcher.ClusterSpec;
@@ -31,12 +29,9 @@ final class LocalClusterOptions extends NodeFlagOptions {
             description = "Default: Valkey or Redis if one is on PATH, otherwise SQLite.")
     private @Nullable StoreKind storeKind;
 
-    @Option(names = "--shards", paramLabel = "N", description = "Valkey or Redis servers to start. Default: 1.")
-    private int shardCount = 1;
-
     RunOptions toRunOptions(Consumer<String> progressListener) {
-        if (storeKind == StoreKind.SQLITE && shardCount != 1) {
-            throw invalidArgument("--shards=%d requires --feature-store valkey", shardCount);
+        if (storeKind == StoreKind.SQLITE) {
+            checkNoStoreNodes();
         }
         return new RunOptions(directory, isTrimming(), this::configureCluster, false, progressListener);
     }
@@ -45,8 +40,8 @@ final class LocalClusterOptions extends NodeFlagOptions {
         configureNodes(spec);
         if (storeKind == StoreKind.SQLITE) {
             spec.featureStore(new StoreSpec.Sqlite());
-        } else if (storeKind != null || shardCount != 1) {
-            spec.featureStore(new StoreSpec.Valkey(shardCount));
+        } else if (storeKind != null || hasSeveralStoreNodes()) {
+            spec.featureStore(createValkeySpec());
         }
     }
 }

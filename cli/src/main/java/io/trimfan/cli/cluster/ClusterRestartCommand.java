@@ -31,18 +31,25 @@ final class ClusterRestartCommand implements Runnable {
         if (awaitedMembers.isEmpty()) {
             cluster.waitUntilReady(nodeId);
         }
-        String state = awaitedMembers.isEmpty() ? "is ready" : "waits for " + String.join(" and ", awaitedMembers);
+        String state = !awaitedMembers.isEmpty()
+                ? "waits for " + String.join(" and ", awaitedMembers)
+                : cluster.isReady(nodeId) ? "is ready" : "has not caught up; see " + cluster.getLogFile(nodeId);
         output.printResult(ClusterStatus.of(cluster), () -> output.printLine("%s restarted and %s.", nodeId, state));
     }
 
-    /** A registry without a leader elects one only when every member runs, so waiting for one member would time out. */
+    /**
+     * A registry without a leader elects one only when every member runs, and a store node starts only with a majority.
+     * Waiting for one such node would time out.
+     */
     private List<String> findAwaitedMembers(LocalCluster cluster) {
-        if (cluster.getNode(nodeId).role() != NodeRole.REGISTRY) {
-            return List.of();
-        }
-        return cluster.getNodes(NodeRole.REGISTRY).stream()
+        NodeRole role = cluster.getNode(nodeId).role();
+        List<String> stoppedIds = cluster.getNodes(role).stream()
                 .map(Node::id)
                 .filter(id -> !id.equals(nodeId) && !cluster.isRunning(id))
                 .toList();
+        boolean waits = role == NodeRole.REGISTRY
+                || (role == NodeRole.FEATURE_STORE
+                        && 2 * stoppedIds.size() >= cluster.getNodes(role).size());
+        return waits ? stoppedIds : List.of();
     }
 }

@@ -1,6 +1,5 @@
 package io.trimfan.cli.cluster;
 
-import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.StoreSpec;
 import io.trimfan.store.FeatureStore;
@@ -27,9 +26,6 @@ final class NewClusterOptions extends NodeFlagOptions {
                     + " or the URI of an existing store.")
     private String featureStore = "sqlite";
 
-    @Option(names = "--shards", paramLabel = "N", description = "Valkey or Redis servers to start. Default: 1.")
-    private int shardCount = 1;
-
     @Option(names = "--cache-megabytes", paramLabel = "N", description = "Feature cache of each root. Default: 256.")
     private int cacheMegabytes = 256;
 
@@ -46,11 +42,9 @@ final class NewClusterOptions extends NodeFlagOptions {
 
     private StoreSpec toStoreSpec() {
         if (featureStore.equals("valkey") || featureStore.equals("redis")) {
-            return new StoreSpec.Valkey(shardCount);
+            return createValkeySpec();
         }
-        if (shardCount != 1) {
-            throw TrimfanException.invalidArgument("--shards=%d requires --feature-store valkey", shardCount);
-        }
+        checkNoStoreNodes();
         if (featureStore.equals("sqlite")) {
             return new StoreSpec.Sqlite();
         }

@@ -1,8 +1,12 @@
 package io.trimfan.cli.cluster;
 
+import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.ClusterSpec.Security;
 import io.trimfan.launcher.NodeRole;
+import io.trimfan.launcher.StoreSpec;
+import io.trimfan.launcher.store.StoreNodeOptions;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -25,6 +29,33 @@ public class NodeFlagOptions {
 
     @Option(names = "--leaf-option", paramLabel = "NAME=VALUE", description = "Pass --NAME=VALUE to every leaf.")
     private String[] leafOptions = {};
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "Shards of the Valkey or Redis store to start. Default: 1, or 3 with replicas.")
+    private @Nullable Integer shardCount;
+
+    @Option(names = "--store-replicas", paramLabel = "N", description = "Replicas of each shard. Default: 0.")
+    private int storeReplicaCount;
+
+    public final StoreSpec.Valkey createValkeySpec() {
+        int defaultShardCount = storeReplicaCount > 0 ? StoreNodeOptions.MIN_REPLICATED_SHARD_COUNT : 1;
+        return new StoreSpec.Valkey(Objects.requireNonNullElse(shardCount, defaultShardCount), storeReplicaCount);
+    }
+
+    public final boolean hasSeveralStoreNodes() {
+        return !createValkeySpec().equals(new StoreSpec.Valkey(1, 0));
+    }
+
+    /** Throws if the options describe servers for a store that trimfan does not start. */
+    public final void checkNoStoreNodes() {
+        if (hasSeveralStoreNodes()) {
+            throw TrimfanException.invalidArgument(
+                    "%s requires --feature-store valkey",
+                    storeReplicaCount > 0 ? "--store-replicas=" + storeReplicaCount : "--shards=" + shardCount);
+        }
+    }
 
     public final boolean isTrimming() {
         return !"off".equalsIgnoreCase(trimming);

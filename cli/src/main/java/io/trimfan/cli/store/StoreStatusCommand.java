@@ -1,0 +1,45 @@
+package io.trimfan.cli.store;
+
+import io.trimfan.cli.OutputOption;
+import io.trimfan.store.StoreAdmin;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "store-status", description = "Show whether each shard of the feature store can be trusted.")
+public final class StoreStatusCommand implements Runnable {
+    record ShardStatus(String primary, List<String> replicas, int slotCount, String state, String detail) {}
+
+    @Mixin
+    private StoreUriOption store;
+
+    @Mixin
+    private OutputOption output;
+
+    @Override
+    public void run() {
+        try (StoreAdmin admin = store.openAdmin()) {
+            List<ShardStatus> shards = admin.fetchShardStates().stream()
+                    .map(shard -> new ShardStatus(
+                            shard.primary().toString(),
+                            shard.replicas().stream().map(Object::toString).toList(),
+                            shard.slots().cardinality(),
+                            shard.status().toString(),
+                            shard.detail()))
+                    .toList();
+            output.printResult(
+                    Map.of("shards", shards),
+                    () -> output.printTable(
+                            List.of("PRIMARY", "REPLICAS", "SLOTS", "STATE", "DETAIL"),
+                            shards.stream()
+                                    .map(shard -> List.of(
+                                            shard.primary,
+                                            String.join(",", shard.replicas),
+                                            shard.slotCount,
+                                            shard.state,
+                                            shard.detail))
+                                    .toList()));
+        }
+    }
+}
