@@ -103,7 +103,7 @@ record ServerCommands(BlackBoxCluster cluster, StoreServers servers) {
     private boolean knowsAllServers(String id) {
         List<String> members = sendCommand(id, "CLUSTER NODES")
                 .lines()
-                .filter(line -> !line.contains("fail") && line.contains(" connected"))
+                .filter(line -> !line.matches(".*\\bfail\\b.*") && line.contains(" connected"))
                 .toList();
         return servers.listServers().stream()
                 .allMatch(other ->
