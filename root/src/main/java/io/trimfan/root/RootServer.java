@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 public final class RootServer implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(RootServer.class);
 
+    /** Rows that are fetched before the change feed's first proof must be fetched again, so a root waits this long. */
+    private static final Duration FEED_TIMEOUT = Duration.ofSeconds(3);
+
     private final NodeOptions node;
     private final PrometheusMeterRegistry meterRegistry = Metrics.createRegistry();
     private final FeatureStore store;
@@ -81,11 +84,14 @@ public final class RootServer implements AutoCloseable {
      */
     public void start() throws InterruptedException {
         registry.watchCluster(engine::updateClusterState);
+        long feedDeadlineNanos =
+                System.nanoTime() + (store.subscribe(engine.getRowCache()) ? FEED_TIMEOUT.toNanos() : 0);
         if (node.warmUp()) {
             RootWarmUp.warmUp(settings, store::startFetch, senders);
         }
         logger.info("Reading the registry at {}", node.registry());
-        while (!engine.isReady()) {
+        while (!engine.isReady()
+                || (engine.getRowCache().getProvenFraction() < 1 && System.nanoTime() - feedDeadlineNanos < 0)) {
             Thread.sleep(Duration.ofMillis(10));
         }
         // Promotes the long-lived objects now, instead of in a long first pause under traffic.

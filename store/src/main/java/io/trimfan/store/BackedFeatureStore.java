@@ -13,11 +13,14 @@ import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import io.trimfan.store.StoreBackend.Commit;
 import io.trimfan.store.StoreBackend.EncodedFetch;
+import io.trimfan.store.feed.ChangeListener;
+import io.trimfan.store.feed.FeedThread;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -33,6 +36,7 @@ final class BackedFeatureStore implements FeatureStore {
     private final SecureRandom random = new SecureRandom();
     private final StoreBackend backend;
     private final LayoutCache layouts;
+    private final List<FeedThread> feeds = new CopyOnWriteArrayList<>();
     private final ChangeWriter writer;
 
     BackedFeatureStore(StoreBackend backend) {
@@ -136,6 +140,12 @@ final class BackedFeatureStore implements FeatureStore {
     }
 
     @Override
+    public boolean subscribe(ChangeListener listener) {
+        FeedThread feed = backend.startFeed(listener);
+        return feed != null && feeds.add(feed);
+    }
+
+    @Override
     public List<ShardState> getShardStates() {
         return backend.getShardStates();
     }
@@ -148,6 +158,7 @@ final class BackedFeatureStore implements FeatureStore {
 
     @Override
     public void close() {
+        feeds.forEach(FeedThread::close);
         writer.close();
         backend.close();
     }

@@ -1,9 +1,11 @@
 package io.trimfan.store;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.store.feed.ChangeListener;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,13 @@ public interface FeatureStore extends AutoCloseable {
 
     /** Returns up to {@code maxRowCount} rows, selected independently of ID order, age and content. */
     CompletableFuture<List<Row>> sampleRows(Scope scope, int maxRowCount);
+
+    /**
+     * Reports the changes of every writer to {@code listener}, until the store closes. Returns false if the URI turns the
+     * change feed off.
+     */
+    @CanIgnoreReturnValue
+    boolean subscribe(ChangeListener listener);
 
     /** Returns the latest state of each shard of a Valkey or Redis store, and nothing for SQLite. */
     List<ShardState> getShardStates();

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the commands that change rows. A server-side script merges groups atomically and without a round trip. */
 final class RowCommands {
@@ -44,13 +45,18 @@ final class RowCommands {
     }
 
     /** Returns a command that replies, for each change, 1 if the entity had a row. */
-    static AsyncCommand<byte[], byte[], List<Long>> createMerge(List<RowChange> changes, byte[] aliases) {
+    static AsyncCommand<byte[], byte[], List<Long>> createMerge(
+            List<RowChange> changes, byte[] aliases, byte @Nullable [] logKey) {
         CommandArgs<byte[], byte[]> arguments =
                 new CommandArgs<>(ByteArrayCodec.INSTANCE).add(SCRIPT).add(changes.size());
         changes.forEach(change -> arguments.addKey(ValkeyKeys.encodeRowKey(change.scope(), change.id())));
         changes.forEach(change -> arguments.add(change.encodedRow()));
-        return new AsyncCommand<>(new Command<>(
-                CommandType.EVAL, new IntegerListOutput<>(ByteArrayCodec.INSTANCE), arguments.add(aliases)));
+        arguments.add(aliases);
+        if (logKey != null) {
+            arguments.add(logKey);
+        }
+        return new AsyncCommand<>(
+                new Command<>(CommandType.EVAL, new IntegerListOutput<>(ByteArrayCodec.INSTANCE), arguments));
     }
 
     /**

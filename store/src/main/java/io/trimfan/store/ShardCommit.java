@@ -39,7 +39,8 @@ final class ShardCommit {
             ValkeyTopology topology,
             ValkeyLayouts storedLayouts,
             LayoutCache layouts,
-            @Nullable AofSyncer aofSyncer) {}
+            @Nullable AofSyncer aofSyncer,
+            boolean logsChanges) {}
 
     /** A command, and the changes that it applies. */
     private record Request<T>(List<PendingChange> changes, AsyncCommand<byte[], byte[], T> command) {}
@@ -117,7 +118,12 @@ final class ShardCommit {
     CompletableFuture<?> run(boolean asking, boolean expectsNewRows) {
         waiter.checkReplicasAvailable();
         List<PendingChange> unapplied = selectChanges(Stage.UNAPPLIED);
-        if (expectsNewRows && RowCommands.areIndependentWrites(Lists.transform(unapplied, pending -> pending.change))) {
+        byte[] logKey = context.logsChanges && getAnchorSlot(view) != ValkeyKeys.NO_SLOT
+                ? ValkeyKeys.encodeLogKey(getAnchorSlot(view))
+                : null;
+        if (expectsNewRows
+                && logKey == null
+                && RowCommands.areIndependentWrites(Lists.transform(unapplied, pending -> pending.change))) {
             for (Request<Boolean> request : sendRequests(unapplied, asking, RowCommands::createInsertion)) {
                 if (Boolean.TRUE.equals(awaitAcceptance(request))) {
                     request.changes.forEach(pending -> pending.stage = Stage.APPLIED);
@@ -127,7 +133,7 @@ final class ShardCommit {
             unapplied.removeIf(pending -> pending.rejection != null);
         }
         List<Request<List<Long>>> merges =
-                sendRequests(unapplied, asking, partition -> RowCommands.createMerge(partition, aliases));
+                sendRequests(unapplied, asking, partition -> RowCommands.createMerge(partition, aliases, logKey));
         CompletableFuture<RecordedCommit> trailer = sendTrailer(view);
         // Even after a failure, no command of this commit may run during the next.
         server.awaitCompletion(StoreFutures.combineAll(merges.stream().map(Request::command)));
@@ -195,12 +201,16 @@ final class ShardCommit {
 
     /** Sends what must follow the rows on their connection. Returns null if the shard keeps no history. */
     private @Nullable CompletableFuture<RecordedCommit> sendTrailer(@Nullable ClusterView currentView) {
-        int anchorSlot = currentView == null
-                ? ValkeyKeys.selectAnchorSlot(_ -> true)
-                : currentView.getSelf().getAnchorSlot();
+        int anchorSlot = getAnchorSlot(currentView);
         return context.topology.isRebuildable() || anchorSlot == ValkeyKeys.NO_SLOT
                 ? null
                 : ShardHistory.recordCommit(connection, anchorSlot, info);
+    }
+
+    private static int getAnchorSlot(@Nullable ClusterView currentView) {
+        return currentView == null
+                ? ValkeyKeys.selectAnchorSlot(_ -> true)
+                : currentView.getSelf().getAnchorSlot();
     }
 
     /** Repeats the trailer if its slot has begun to migrate. A demoted server records nothing. */

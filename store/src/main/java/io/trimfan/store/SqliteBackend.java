@@ -10,6 +10,9 @@ import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
+import io.trimfan.store.feed.ChangeListener;
+import io.trimfan.store.feed.FeedThread;
+import io.trimfan.store.feed.SqliteFeed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -84,6 +87,12 @@ final class SqliteBackend implements StoreBackend {
     @Override
     public CompletableFuture<long[]> sampleIds(Scope scope, int maxIdCount) {
         return submitQuery(connection -> connection.sampleIds(scope, maxIdCount));
+    }
+
+    @Override
+    public FeedThread startFeed(ChangeListener listener) {
+        return new FeedThread(
+                _ -> new SqliteFeed(() -> SqliteConnection.connect(file), SqliteConnection::getTable, listener));
     }
 
     private <T> CompletableFuture<T> submitQuery(Query<T> query) {

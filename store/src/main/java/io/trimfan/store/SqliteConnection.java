@@ -1,6 +1,7 @@
 package io.trimfan.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.core.Bytes;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
@@ -42,7 +43,7 @@ final class SqliteConnection implements AutoCloseable {
         this.connection = connection;
     }
 
-    static SqliteConnection open(Path file) throws SQLException {
+    static Connection connect(Path file) throws SQLException {
         SQLiteConfig config = new SQLiteConfig();
         config.setBusyTimeout((int) LOCK_TIMEOUT.toMillis());
         config.setPageSize(PAGE_BYTES);
@@ -50,7 +51,11 @@ final class SqliteConnection implements AutoCloseable {
         config.setGetGeneratedKeys(false);
         config.setPragma(SQLiteConfig.Pragma.MMAP_SIZE, Long.toString(Long.MAX_VALUE));
         config.setPragma(SQLiteConfig.Pragma.SECURE_DELETE, "true");
-        SqliteConnection connection = new SqliteConnection(config.createConnection("jdbc:sqlite:" + file.toUri()));
+        return config.createConnection("jdbc:sqlite:" + file.toUri());
+    }
+
+    static SqliteConnection open(Path file) throws SQLException {
+        SqliteConnection connection = new SqliteConnection(connect(file));
         try {
             connection.prepareSchema(file);
             return connection;
@@ -123,8 +128,18 @@ final class SqliteConnection implements AutoCloseable {
                 + " stored ON stored.id = ids.value";
         byte[] @Nullable [] rows = new byte[ids.length][];
         try (ResultSet result = prepareStatement(sql, Arrays.toString(ids)).executeQuery()) {
-            while (result.next()) {
-                rows[result.getInt(1)] = result.getBytes(2);
+            for (long byteCount = 0; result.next(); ) {
+                byte[] row = result.getBytes(2);
+                rows[result.getInt(1)] = row;
+                byteCount += row.length;
+                if (byteCount > Bytes.MAX_BUFFER_SIZE) {
+                    throw new TrimfanException(
+                            Code.TOO_LARGE,
+                            "%d %s rows have more than the limit of %d bytes",
+                            ids.length,
+                            scope,
+                            Bytes.MAX_BUFFER_SIZE);
+                }
             }
         }
         return rows;
@@ -172,7 +187,7 @@ final class SqliteConnection implements AutoCloseable {
                 .executeUpdate();
     }
 
-    private static String getTable(Scope scope) {
+    static String getTable(Scope scope) {
         return scope == Scope.USER ? "user_rows" : "candidate_rows";
     }
 

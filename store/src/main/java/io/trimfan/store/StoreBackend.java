@@ -2,6 +2,8 @@ package io.trimfan.store;
 
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.store.feed.ChangeListener;
+import io.trimfan.store.feed.FeedThread;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +36,10 @@ interface StoreBackend extends AutoCloseable {
 
     /** Called once. The caller closes the writer before this backend. */
     ChangeWriter createWriter(LayoutCache layouts);
+
+    /** Returns null if the URI turns the feed off. The caller closes the feed before this backend. */
+    @Nullable
+    FeedThread startFeed(ChangeListener listener);
 
     /** Returns nothing for a store without servers. Never blocks. */
     List<ShardState> getShardStates();

@@ -42,11 +42,12 @@ sealed interface StoreUri {
             @Nullable Path passwordFile,
             @Nullable Tls tls,
             @Nullable Path aofDirectory,
-            boolean rebuildable)
+            boolean rebuildable,
+            FeedKind feedKind)
             implements StoreUri {
         private static final int DEFAULT_PORT = 6379;
-        private static final List<String> PARAMETERS =
-                List.of("password_file", "ca_file", "cert_file", "key_file", "aof_directory", "durability");
+        private static final List<String> PARAMETERS = List.of(
+                "password_file", "ca_file", "cert_file", "key_file", "aof_directory", "durability", "change_feed");
         private static final Pattern SYNTAX = Pattern.compile("(?:valkey|redis)(?<tls>s)?://(?:(?<user>[^@/?]*)@)?"
                 + "(?<addresses>[^@/?]+)(?:/(?<database>\\d{1,5})?)?(?:\\?(?<query>[^@]*))?");
 
@@ -86,7 +87,8 @@ sealed interface StoreUri {
                     findPath(parameters, "password_file"),
                     parts.group("tls") == null ? null : tls,
                     findPath(parameters, "aof_directory"),
-                    isRebuildable(parameters.getOrDefault("durability", "durable")));
+                    isRebuildable(parameters.getOrDefault("durability", "durable")),
+                    FeedKind.parse(parameters.getOrDefault("change_feed", "tracking")));
         }
 
         private static boolean isRebuildable(String durability) {
@@ -109,6 +111,30 @@ sealed interface StoreUri {
 
         private static String decodeComponent(String component) {
             return URLDecoder.decode(component.replace("+", "%2B"), UTF_8);
+        }
+    }
+
+    /** How roots learn which rows of a Valkey or Redis store have changed. */
+    enum FeedKind {
+        TRACKING,
+        /**
+         * Roots keep their rows even if they lose the connections to all servers of a shard. Not the default, because
+         * writes cost more, and one writer without this parameter makes all rows of its shards expire. Set it for a server
+         * without replicas whose connections often break. See journal/change-feed.md.
+         */
+        LOG,
+        /** Rows only expire. For a server that supports neither of the others. */
+        OFF;
+
+        private static FeedKind parse(String name) {
+            return switch (name) {
+                case "tracking" -> TRACKING;
+                case "log" -> LOG;
+                case "off" -> OFF;
+                default ->
+                    throw invalidArgument(
+                            "the feature store URI has change_feed=%s, expected tracking, log or off", name);
+            };
         }
     }
 

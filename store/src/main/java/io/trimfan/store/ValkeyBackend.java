@@ -4,8 +4,13 @@ import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.store.ShardState.Status;
+import io.trimfan.store.StoreUri.FeedKind;
 import io.trimfan.store.ValkeyNode.Purpose;
 import io.trimfan.store.ValkeyTopology.Shard;
+import io.trimfan.store.feed.ChangeListener;
+import io.trimfan.store.feed.FeedSource;
+import io.trimfan.store.feed.FeedThread;
+import io.trimfan.store.feed.ShardedFeed;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -38,6 +43,7 @@ final class ValkeyBackend implements StoreBackend {
     private final ValkeyLayouts storedLayouts;
     private final ValkeyReplicas replicas;
     private final @Nullable AofSyncer aofSyncer;
+    private final FeedKind feedKind;
     private final ReadLimiter firstAttempts = new ReadLimiter(MAX_PENDING_READS);
     private final ReadLimiter rowHedges = new ReadLimiter(MAX_PENDING_HEDGES);
 
@@ -46,6 +52,7 @@ final class ValkeyBackend implements StoreBackend {
 
     private ValkeyBackend(ValkeyTopology topology, StoreUri.Valkey uri) {
         this.topology = topology;
+        feedKind = uri.feedKind();
         storedLayouts = new ValkeyLayouts(topology);
         replicas = new ValkeyReplicas(topology);
         aofSyncer = uri.aofDirectory() == null ? null : new AofSyncer(uri.aofDirectory());
@@ -130,7 +137,8 @@ final class ValkeyBackend implements StoreBackend {
 
     @Override
     public ChangeWriter createWriter(LayoutCache layouts) {
-        ShardCommit.Context context = new ShardCommit.Context(topology, storedLayouts, layouts, aofSyncer);
+        ShardCommit.Context context =
+                new ShardCommit.Context(topology, storedLayouts, layouts, aofSyncer, feedKind == FeedKind.LOG);
         Supplier<WriteQueue> laneFactory = () -> new WriteQueue(new ValkeyWriter(context)::applyChanges);
         if (!topology.isCluster()) {
             return laneFactory.get();
@@ -153,6 +161,14 @@ final class ValkeyBackend implements StoreBackend {
                 var _ = ShardCommit.prepare(context, shard.primary(), List.of()).run(false, false);
             }
         }
+    }
+
+    @Override
+    public @Nullable FeedThread startFeed(ChangeListener listener) {
+        FeedSource source = new ValkeyFeedSource(topology, feedKind);
+        return feedKind == FeedKind.OFF
+                ? null
+                : new FeedThread(executor -> new ShardedFeed(source, listener, executor, System::nanoTime));
     }
 
     @Override

@@ -67,6 +67,10 @@ public final class ValkeyKeys {
         return encodeShardKey("history", anchorSlot);
     }
 
+    static byte[] encodeLogKey(int anchorSlot) {
+        return encodeShardKey("changes", anchorSlot);
+    }
+
     static byte[] encodeWitnessKey(int anchorSlot) {
         return encodeShardKey("witness", anchorSlot);
     }

@@ -3,6 +3,7 @@
 -- KEYS[i]          the key of a row
 -- ARGV[i]          a row with the new revision and the groups to replace, or '' to delete the row
 -- ARGV[#KEYS + 1]  pairs of 8-byte layout IDs; the first of a pair names the same group as the second
+-- ARGV[#KEYS + 2]  optional: the key of the shard's change log, which is in another hash slot
 --
 -- A row (see RowFormat) is u8 format version, i64 revision, then per group: i64 layout ID, i32 length, bytes.
 local aliases = {}
@@ -33,7 +34,8 @@ local function mergeRows(old, new)
   return new
 end
 
-local existed = {}
+local MAX_LOG_LENGTH = 1000000
+local existed, log = {}, ARGV[#KEYS + 2]
 for i, key in ipairs(KEYS) do
   local new = ARGV[i]
   if new == '' then
@@ -45,6 +47,10 @@ for i, key in ipairs(KEYS) do
     end
     redis.call('SET', key, old and mergeRows(old, new) or new)
     existed[i] = old and 1 or 0
+  end
+  if log then
+    -- This fails if the log's slot has just moved. Readers then find a row command that the log lacks.
+    redis.pcall('XADD', log, 'MAXLEN', '~', MAX_LOG_LENGTH, '0-*', 'key', key)
   end
 end
 return existed

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -23,7 +24,6 @@ import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
-import org.jspecify.annotations.Nullable;
 
 /** The time to look up 900 Zipf-distributed candidates in a root's warm cache. */
 @State(org.openjdk.jmh.annotations.Scope.Thread)
@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 @OutputTimeUnit(TimeUnit.MICROSECONDS)
 @Warmup(iterations = 3, time = 1)
 @Measurement(iterations = 5, time = 1)
-@Fork(value = 1, jvmArgsAppend = {"-Xmx6g", "-XX:+UseG1GC", "-XX:G1HeapRegionSize=4m", "-XX:+UseTransparentHugePages"})
+@Fork(
+        value = 1,
+        jvmArgsAppend = {"-Xmx6g", "-XX:+UseG1GC", "-XX:G1HeapRegionSize=4m", "-XX:+UseTransparentHugePages"})
 @SuppressWarnings("NullAway.Init") // JMH initializes the fields.
 public class RowCacheBenchmark {
     private static final RequiredGroups GROUPS = new RequiredGroups(List.of(), List.of(SyntheticRows.GROUP), 0);
@@ -53,6 +55,7 @@ public class RowCacheBenchmark {
                     return RowFetch.of(CompletableFuture.completedFuture(rows));
                 },
                 448L * postCount,
+                new SimulatedScheduler(),
                 new SimpleMeterRegistry());
         for (int firstId = postCount - 1000; firstId >= 0; firstId -= 1000) {
             var _ = lookUpRows(LongStream.range(firstId, firstId + 1000).toArray());
@@ -68,6 +71,7 @@ public class RowCacheBenchmark {
     }
 
     private FetchedRows lookUpRows(long[] ids) {
-        return cache.lookUpRows(Scope.CANDIDATE, ids, GROUPS, (_, _) -> false, 0).collectRows();
+        return cache.lookUpRows(Scope.CANDIDATE, ids, GROUPS, (_, _) -> false, 0)
+                .collectRows();
     }
 }

@@ -25,8 +25,12 @@ final class SyntheticRows {
     private SyntheticRows() {}
 
     static Row createRow(int byteSize) {
+        return Row.of(1, createGroups(byteSize));
+    }
+
+    static List<PackedGroup> createGroups(int byteSize) {
         FeatureValue value = FeatureValue.ofLongs(FEATURE, new long[byteSize / Long.BYTES]);
-        return Row.of(1, List.of(PackedGroup.of(LAYOUT, Map.of(FEATURE.name(), value))));
+        return List.of(PackedGroup.of(LAYOUT, Map.of(FEATURE.name(), value)));
     }
 
     /** Returns an ID below {@code postCount}, with a probability of about {@code 1 / (id + 1)}. */
@@ -35,6 +39,9 @@ final class SyntheticRows {
     }
 
     static long[] drawZipfIds(RandomGenerator random, int postCount, int distinctCount) {
-        return LongStream.generate(() -> drawZipfId(random, postCount)).distinct().limit(distinctCount).toArray();
+        return LongStream.generate(() -> drawZipfId(random, postCount))
+                .distinct()
+                .limit(distinctCount)
+                .toArray();
     }
 }

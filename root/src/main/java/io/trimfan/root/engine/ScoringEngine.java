@@ -55,7 +55,8 @@ public final class ScoringEngine implements ScoringService {
         context = new EngineContext(
                 settings,
                 new ClusterView(clock),
-                new RowCache(store, settings.cacheBytes() / 8 * 7, meterRegistry),
+                new RowCache(
+                        store, settings.cacheBytes() / 8 * 7, runtimes.getLast().scheduler(), meterRegistry),
                 new AdmissionController(clock, frameCounters::getTotals),
                 new RootMetrics(meterRegistry));
         meterRegistry.gauge("trimfan.root.concurrency.limit", context.admission(), AdmissionController::getLimit);
@@ -82,6 +83,10 @@ public final class ScoringEngine implements ScoringService {
                     new AtomicInteger()));
             connections.start();
         }
+    }
+
+    public RowCache getRowCache() {
+        return context.rowCache();
     }
 
     public void updateClusterState(ClusterState state) {

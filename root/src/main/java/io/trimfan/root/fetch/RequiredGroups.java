@@ -33,6 +33,11 @@ public record RequiredGroups(List<String> userGroups, List<String> candidateGrou
         return true;
     }
 
+    /** Whether what was absent at {@code currentNanos} may still be treated as absent. */
+    boolean isRecent(long currentNanos, long nowNanos) {
+        return nowNanos - currentNanos < CacheEntry.MAX_ABSENCE_AGE_NANOS && currentNanos - extendedNanos >= 0;
+    }
+
     private static List<String> listGroups(List<Feature> features, Scope scope) {
         return features.stream()
                 .filter(feature -> feature.scope() == scope)

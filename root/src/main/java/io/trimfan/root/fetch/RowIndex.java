@@ -1,6 +1,7 @@
 package io.trimfan.root.fetch;
 
 import io.trimfan.core.Prefetch;
+import io.trimfan.root.fetch.CacheEntry.State;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ final class RowIndex {
      *
      *   REVISION  the revision
      *   TIME      the time in nanoseconds
-     *   EXTENT    size (25 bits), offset / 8 (19), shape index (16), tag (4); never 0, which marks an empty entry
+     *   EXTENT    size (25 bits), offset / 8 (19), shape index (16), state + 1 (4); never 0, which marks an empty entry
      *   USE       slab sequence number (32 bits), hash slot (16), tick of the last use (16)
      */
     static final int ENTRY_SIZE = 40;
@@ -40,13 +41,25 @@ final class RowIndex {
     static final int TICK_SHIFT = 28;
 
     private static final int TICK_MASK = 0xffff;
+    private static final State[] STATES = State.values();
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
-    /** What the index has for an entity. {@code tag} is from 1 to 15. */
+    /** What the index has for an entity. */
     record Descriptor(
-            long revision, long nanos, int tag, int hashSlot, int shapeIndex, int slabSequence, int offset, int size) {
+            long revision,
+            long nanos,
+            State state,
+            int hashSlot,
+            int shapeIndex,
+            int slabSequence,
+            int offset,
+            int size) {
         Descriptor withLocation(int newSlabSequence, int newOffset) {
-            return new Descriptor(revision, nanos, tag, hashSlot, shapeIndex, newSlabSequence, newOffset, size);
+            return new Descriptor(revision, nanos, state, hashSlot, shapeIndex, newSlabSequence, newOffset, size);
+        }
+
+        Descriptor withState(State newState, long newNanos) {
+            return new Descriptor(revision, newNanos, newState, hashSlot, shapeIndex, slabSequence, offset, size);
         }
     }
 
@@ -80,6 +93,15 @@ final class RowIndex {
         return positions;
     }
 
+    int getPositionCount() {
+        return bucketCount * WAY_COUNT;
+    }
+
+    /** Returns the ID that {@code position} holds, or last held. */
+    long getId(int position) {
+        return ids[PADDING + position];
+    }
+
     int findPosition(long id) {
         return searchBucket(getBucketStart(id), id);
     }
@@ -104,7 +126,7 @@ final class RowIndex {
                         : new Descriptor(
                                 revision,
                                 nanos,
-                                (int) extent & 0xf,
+                                STATES[((int) extent & 0xf) - 1],
                                 (int) use >>> 16,
                                 (int) (extent >>> 4) & MAX_SHAPE_INDEX,
                                 (int) (use >>> 32),
@@ -134,6 +156,7 @@ final class RowIndex {
     }
 
     /** A new entry counts as used at {@code nowNanos}. An existing one keeps its time of use. */
+    @SuppressWarnings("EnumOrdinal") // The index is never stored.
     void putDescriptor(long id, Descriptor descriptor, long nowNanos) {
         int position = findPosition(id);
         boolean exists = position >= 0 && !isEmpty(position);
@@ -149,7 +172,7 @@ final class RowIndex {
         words[wordIndex + EXTENT] = ((long) descriptor.size << 39)
                 | ((long) (descriptor.offset / OFFSET_ALIGNMENT) << 20)
                 | ((long) descriptor.shapeIndex << 4)
-                | descriptor.tag;
+                | (descriptor.state.ordinal() + 1);
         words[wordIndex + USE] = ((long) descriptor.slabSequence << 32) | ((long) descriptor.hashSlot << 16) | tick;
         lock.unlockWrite(stamp);
     }

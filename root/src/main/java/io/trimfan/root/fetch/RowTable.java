@@ -1,12 +1,16 @@
 package io.trimfan.root.fetch;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.row.Row;
+import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.root.fetch.RowIndex.Descriptor;
 import io.trimfan.root.fetch.SlabRing.Slab;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +25,7 @@ final class RowTable {
      */
     private static final int INDEX_DIVISOR = 5;
     private static final int ABSENT_SHAPE_INDEX = 0;
-
-    /** What the store answered at {@code fetchedNanos}. A null row means that it has no such entity. */
-    record Entry(@Nullable Row row, long fetchedNanos) {}
+    private static final long MAX_POPULAR_IDLE_NANOS = SECONDS.toNanos(120);
 
     /** What descriptors refer to by number. It is replaced, and the index cleared, when the numbers run out. */
     private static final class Storage {
@@ -51,38 +53,47 @@ final class RowTable {
 
     /** Returns each ID's entry, or null, and records its use. Reads no row's bytes. */
     @Nullable
-    Entry[] findEntries(long[] ids, long nowNanos) {
+    CacheEntry[] findEntries(long[] ids, FeedCoverage coverage, long nowNanos) {
         Storage initialStorage = storage;
         int[] positions = index.findPositions(ids);
-        @Nullable Entry[] entries = new Entry[ids.length];
+        @Nullable CacheEntry[] entries = new CacheEntry[ids.length];
         for (int idIndex = 0; idIndex < ids.length; idIndex++) {
             Descriptor descriptor = index.readDescriptor(positions[idIndex], ids[idIndex]);
             if (descriptor != null && storage == initialStorage) {
-                entries[idIndex] = new Entry(viewRow(initialStorage, descriptor), descriptor.nanos());
+                entries[idIndex] = new CacheEntry(
+                        viewRow(initialStorage, descriptor), getCurrentNanos(descriptor, coverage), descriptor.state());
                 index.recordUse(positions[idIndex], nowNanos);
             }
         }
         return entries;
     }
 
-    synchronized void putEntry(long id, Entry entry, long nowNanos) {
+    synchronized void putEntry(long id, int hashSlot, CacheEntry entry, long nowNanos) {
         if (storage.shapes.getCount() == RowIndex.MAX_SHAPE_INDEX || storage.ring.getSequence() == Integer.MAX_VALUE) {
             index.clear();
             storage = new Storage(ringCapacityBytes);
         }
-        if (entry.row == null) {
+        if (entry.row() == null) {
             index.putDescriptor(
                     id,
-                    new Descriptor(0, entry.fetchedNanos, 1, 0, ABSENT_SHAPE_INDEX, SlabRing.NO_SEQUENCE, 0, 0),
+                    new Descriptor(
+                            0,
+                            entry.currentNanos(),
+                            entry.state(),
+                            hashSlot,
+                            ABSENT_SHAPE_INDEX,
+                            SlabRing.NO_SEQUENCE,
+                            0,
+                            0),
                     nowNanos);
             return;
         }
-        Row row = entry.row.sortGroups();
+        Row row = entry.row().sortGroups();
         Descriptor descriptor = new Descriptor(
                 row.getRevision(),
-                entry.fetchedNanos,
-                1,
-                0,
+                entry.currentNanos(),
+                entry.state(),
+                hashSlot,
                 storage.shapes.addShape(row),
                 SlabRing.NO_SEQUENCE,
                 0,
@@ -92,6 +103,59 @@ final class RowTable {
 
     synchronized void removeEntry(long id) {
         index.removeDescriptor(id);
+    }
+
+    boolean isChanged(long id) {
+        Descriptor descriptor = index.readDescriptor(index.findPosition(id), id);
+        return descriptor != null && descriptor.state() == State.CHANGED;
+    }
+
+    /** Stops the entries from getting younger. Returns those that were used after their fetch, and recently. */
+    synchronized long[] markChanged(long[] ids, FeedCoverage coverage, long nowNanos) {
+        int[] positions = index.findPositions(ids);
+        LongStream.Builder popularIds = LongStream.builder();
+        for (int idIndex = 0; idIndex < ids.length; idIndex++) {
+            Descriptor descriptor = index.readDescriptor(positions[idIndex], ids[idIndex]);
+            if (descriptor != null && descriptor.state() != State.CHANGED) {
+                index.putDescriptor(
+                        ids[idIndex],
+                        descriptor.withState(State.CHANGED, getCurrentNanos(descriptor, coverage)),
+                        nowNanos);
+                long maxIdleNanos = index.getIdleNanos(positions[idIndex], nowNanos) + (1 << RowIndex.TICK_SHIFT);
+                if (maxIdleNanos < Math.min(MAX_POPULAR_IDLE_NANOS, nowNanos - descriptor.nanos())) {
+                    popularIds.add(ids[idIndex]);
+                }
+            }
+        }
+        return popularIds.build().toArray();
+    }
+
+    /** Lets the entries in {@code slots} that were fetched since {@code fromNanos} expire. Reads the whole index. */
+    void stopTracking(BitSet slots, long fromNanos) {
+        for (int position = 0; position < index.getPositionCount(); position++) {
+            if (isTrackedSince(index.readDescriptor(position, index.getId(position)), slots, fromNanos)) {
+                synchronized (this) {
+                    long id = index.getId(position);
+                    Descriptor descriptor = index.readDescriptor(position, id);
+                    if (descriptor != null && isTrackedSince(descriptor, slots, fromNanos)) {
+                        index.putDescriptor(id, descriptor.withState(State.EXPIRING, descriptor.nanos()), fromNanos);
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isTrackedSince(@Nullable Descriptor descriptor, BitSet slots, long fromNanos) {
+        return descriptor != null
+                && descriptor.nanos() - fromNanos >= 0
+                && descriptor.state() == State.TRACKED
+                && slots.get(descriptor.hashSlot());
+    }
+
+    private static long getCurrentNanos(Descriptor descriptor, FeedCoverage coverage) {
+        return descriptor.state() == State.TRACKED
+                ? coverage.getProvenNanos(descriptor.hashSlot(), descriptor.nanos())
+                : descriptor.nanos();
     }
 
     private static @Nullable Row viewRow(Storage storage, Descriptor descriptor) {

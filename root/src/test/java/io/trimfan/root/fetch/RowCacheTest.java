@@ -25,7 +25,8 @@ class RowCacheTest {
             List<Long> ids, CompletableFuture<Row[]> result, CompletableFuture<List<FallbackRow<Row>>> fallbackRows) {}
 
     private final List<Fetch> fetches = new ArrayList<>();
-    private final RowCache cache = new RowCache(this::startFetch, 1 << 20, new SimpleMeterRegistry());
+    private final RowCache cache =
+            new RowCache(this::startFetch, 1 << 20, new ManualScheduler(), new SimpleMeterRegistry());
 
     @Test
     void concurrentMissesShareOneFetch() {
@@ -42,10 +43,10 @@ class RowCacheTest {
     void oldRowIsServedWhileItIsRefreshed() {
         lookUpRows(0, 1);
         completeFetches(7);
-        assertThat(lookUpRows(RowCache.MAX_AGE_NANOS - 1, 1).collectRows().getRevision(0))
+        assertThat(lookUpRows(CacheEntry.MAX_AGE_NANOS - 1, 1).collectRows().getRevision(0))
                 .isEqualTo(7);
         completeFetches(8);
-        assertThat(lookUpRows(RowCache.MAX_AGE_NANOS, 1).collectRows().getRevision(0))
+        assertThat(lookUpRows(CacheEntry.MAX_AGE_NANOS, 1).collectRows().getRevision(0))
                 .isEqualTo(8);
     }
 
@@ -53,7 +54,7 @@ class RowCacheTest {
     void expiredRowIsNotServedWhenItsFetchFails() {
         lookUpRows(0, 1);
         completeFetches(7);
-        RowLookup lookup = lookUpRows(RowCache.MAX_AGE_NANOS, 1);
+        RowLookup lookup = lookUpRows(CacheEntry.MAX_AGE_NANOS, 1);
         fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
 
         FetchedRows fetched = lookup.collectRows();
@@ -65,9 +66,9 @@ class RowCacheTest {
     void absenceIsCachedForOneSecond() {
         lookUpRows(0, 1);
         fetches.getLast().result.complete(new Row[1]);
-        assertThat(lookUpRows(RowCache.MAX_ABSENCE_AGE_NANOS - 1, 1).getCompletion())
+        assertThat(lookUpRows(CacheEntry.MAX_ABSENCE_AGE_NANOS - 1, 1).getCompletion())
                 .isDone();
-        assertThat(lookUpRows(RowCache.MAX_ABSENCE_AGE_NANOS, 1).getCompletion())
+        assertThat(lookUpRows(CacheEntry.MAX_ABSENCE_AGE_NANOS, 1).getCompletion())
                 .isNotDone();
     }
 
@@ -102,7 +103,7 @@ class RowCacheTest {
         completeFetches(7);
         RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), 0);
         RowLookup lookup = cache.lookUpRows(
-                Scope.CANDIDATE, new long[] {1}, groups, ValueDemand.ALWAYS, RowCache.MAX_ABSENCE_AGE_NANOS);
+                Scope.CANDIDATE, new long[] {1}, groups, ValueDemand.ALWAYS, CacheEntry.MAX_ABSENCE_AGE_NANOS);
         fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
 
         FetchedRows fetched = lookup.collectRows();
@@ -119,16 +120,16 @@ class RowCacheTest {
 
         assertThat(completion).isDone();
         assertThat(lookup.collectRows().getRevision(0)).isEqualTo(7);
-        assertThat(lookUpRows(RowCache.MAX_AGE_NANOS - lagNanos - 1, 1).getMissCount())
+        assertThat(lookUpRows(CacheEntry.MAX_AGE_NANOS - lagNanos - 1, 1).getMissCount())
                 .isZero();
-        assertThat(lookUpRows(RowCache.MAX_AGE_NANOS - lagNanos, 1).getMissCount())
+        assertThat(lookUpRows(CacheEntry.MAX_AGE_NANOS - lagNanos, 1).getMissCount())
                 .isOne();
     }
 
     @Test
     void fallbackRowBeyondTheMaximumAgeIsNotUsed() {
         RowLookup lookup = lookUpRows(0, 1);
-        supplyFirstRowAsFallback(7, RowCache.MAX_AGE_NANOS);
+        supplyFirstRowAsFallback(7, CacheEntry.MAX_AGE_NANOS);
 
         assertThat(lookup.getCompletion()).isNotDone();
         assertThat(lookup.collectRows().rows()).containsOnlyNulls();
@@ -138,9 +139,9 @@ class RowCacheTest {
 
     @Test
     void laggingRowDoesNotConfirmThatItLacksAGroup() {
-        RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), -RowCache.MAX_AGE_NANOS);
+        RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), -CacheEntry.MAX_AGE_NANOS);
         RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1}, groups, ValueDemand.ALWAYS, 0);
-        supplyFirstRowAsFallback(7, RowCache.MAX_ABSENCE_AGE_NANOS);
+        supplyFirstRowAsFallback(7, CacheEntry.MAX_ABSENCE_AGE_NANOS);
 
         assertThat(lookup.getCompletion()).isNotDone();
         assertThat(lookup.collectRows().failedIndexes().get(0)).isTrue();

@@ -7,7 +7,6 @@ import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
-import io.trimfan.root.fetch.RowTable.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -31,12 +30,12 @@ class RowTableTest {
         SplittableRandom random = new SplittableRandom(seed);
         RandomValues values = new RandomValues(seed, 0);
         RowTable table = new RowTable(64 << 10);
-        Map<Long, Entry> expectedEntries = new HashMap<>();
+        Map<Long, CacheEntry> expectedEntries = new HashMap<>();
         int hitCount = 0;
         for (int step = 0; step < 20_000; step++) {
             long nowNanos = MILLISECONDS.toNanos(10L * step);
             long id = random.nextLong(1 << random.nextInt(1, 13)) << 40;
-            Entry actual = table.findEntries(new long[] {id}, nowNanos)[0];
+            CacheEntry actual = table.findEntries(new long[] {id}, FeedCoverage.NONE, nowNanos)[0];
             if (actual != null) {
                 hitCount++;
                 assertEquivalent(actual, expectedEntries.get(id));
@@ -50,8 +49,8 @@ class RowTableTest {
                         .map(layout -> PackedGroup.of(layout, values.generateValues(layout.getFeatures())))
                         .toList());
                 Collections.shuffle(groups, random);
-                Entry entry = createEntry(groups.isEmpty() ? null : Row.of(step, groups), step);
-                table.putEntry(id, entry, nowNanos);
+                CacheEntry entry = createEntry(groups.isEmpty() ? null : Row.of(step, groups), step);
+                table.putEntry(id, 0, entry, nowNanos);
                 expectedEntries.put(id, entry);
             }
         }
@@ -61,13 +60,13 @@ class RowTableTest {
     @Test
     void scanDoesNotDisplaceRowsInUse() {
         RowTable table = new RowTable(1 << 20);
-        Entry entry = createEntry(TestRows.createRow(1, 1024), 0);
+        CacheEntry entry = createEntry(TestRows.createRow(1, 1024), 0);
         long[] hotIds = LongStream.range(0, 100).toArray();
         for (long id = 0; id < 100_000; id++) {
             long nowNanos = MILLISECONDS.toNanos(10 * id);
-            table.putEntry(id, entry, nowNanos);
+            table.putEntry(id, 0, entry, nowNanos);
             if (id % 100 == 99) {
-                assertThat(table.findEntries(hotIds, nowNanos))
+                assertThat(table.findEntries(hotIds, FeedCoverage.NONE, nowNanos))
                         .allMatch(found -> found.row().hasValues());
             }
         }
@@ -78,9 +77,9 @@ class RowTableTest {
         // The main job's proportions: 1 million rows of 1.1 KB in 392 MB.
         RowTable table = new RowTable(392 << 13);
         long[] ids = LongStream.range(0, 1_000_000 >> 7).toArray();
-        Arrays.stream(ids).forEach(id -> table.putEntry(id, createEntry(TestRows.createRow(id, 1100), 0), 0));
+        Arrays.stream(ids).forEach(id -> table.putEntry(id, 0, createEntry(TestRows.createRow(id, 1100), 0), 0));
 
-        Entry[] entries = table.findEntries(ids, 0);
+        CacheEntry[] entries = table.findEntries(ids, FeedCoverage.NONE, 0);
         assertThat(Arrays.stream(entries).filter(Objects::nonNull).count()).isGreaterThan(ids.length * 98L / 100);
         assertThat(Arrays.stream(entries).limit(5000).filter(Objects::nonNull))
                 .noneMatch(entry -> entry.row().hasValues());
@@ -95,11 +94,11 @@ class RowTableTest {
         CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
             for (long revision = 0; revision < 200_000; revision++) {
                 Row row = TestRows.createRow(revision, (int) (revision % 97));
-                table.putEntry(revision % ids.length, createEntry(row, revision), MILLISECONDS.toNanos(revision));
+                table.putEntry(revision % ids.length, 0, createEntry(row, revision), MILLISECONDS.toNanos(revision));
             }
         });
         do {
-            Entry[] entries = table.findEntries(ids, 0);
+            CacheEntry[] entries = table.findEntries(ids, FeedCoverage.NONE, 0);
             for (int id = 0; id < ids.length; id++) {
                 if (entries[id] != null) {
                     long revision = entries[id].row().getRevision();
@@ -128,19 +127,19 @@ class RowTableTest {
                             .filter(bit -> (mask >> bit & 1) != 0)
                             .mapToObj(groups::get)
                             .toList());
-            table.putEntry(id, createEntry(row, id), 0);
+            table.putEntry(id, 0, createEntry(row, id), 0);
             if (id > RowIndex.MAX_SHAPE_INDEX - 100) {
-                assertEquivalent(table.findEntries(new long[] {id}, 0)[0], createEntry(row, id));
+                assertEquivalent(table.findEntries(new long[] {id}, FeedCoverage.NONE, 0)[0], createEntry(row, id));
             }
         }
     }
 
-    private static Entry createEntry(Row row, long nanos) {
-        return new Entry(row, nanos);
+    private static CacheEntry createEntry(Row row, long nanos) {
+        return new CacheEntry(row, nanos, CacheEntry.State.TRACKED);
     }
 
-    private static void assertEquivalent(Entry actual, Entry expected) {
-        assertThat(actual.fetchedNanos()).isEqualTo(expected.fetchedNanos());
+    private static void assertEquivalent(CacheEntry actual, CacheEntry expected) {
+        assertThat(actual.currentNanos()).isEqualTo(expected.currentNanos());
         if (expected.row() == null) {
             assertThat(actual.row()).isNull();
             return;

@@ -1,0 +1,54 @@
+package io.trimfan.root.fetch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.Row;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the store had for an entity, and the limits on using it.
+ *
+ * @param row null if the store had no such entity
+ * @param currentNanos the latest time at which the entry is known to have been current. Its age counts from then.
+ */
+record CacheEntry(@Nullable Row row, long currentNanos, State state) {
+    /** The age at which a row is no longer used. The promised bound is 30 s. */
+    static final long MAX_AGE_NANOS = SECONDS.toNanos(29);
+    /** The age at which a row that has changed is used only if its fetch fails. The promised bound is 2 s. */
+    static final long MAX_CHANGED_AGE_NANOS = MILLISECONDS.toNanos(1800);
+    /** How long the absence of an entity or group is believed, so that new posts and backfills show up promptly. */
+    static final long MAX_ABSENCE_AGE_NANOS = SECONDS.toNanos(1);
+
+    // A row's ID selects its age of refresh in this range, so that rows fetched together are not refreshed together.
+    static final long MIN_REFRESH_AGE_NANOS = SECONDS.toNanos(24);
+    private static final long REFRESH_RANGE_NANOS = SECONDS.toNanos(4);
+
+    enum State {
+        /** Each proof of the change feed makes the entry younger. */
+        TRACKED,
+        /** Proofs do not apply, because the row may have been read from a replica or a former primary. */
+        EXPIRING,
+        /** The change feed has named the entity. */
+        CHANGED
+    }
+
+    boolean isExpired(long nowNanos) {
+        return nowNanos - currentNanos >= MAX_AGE_NANOS;
+    }
+
+    boolean isOverdue(long nowNanos) {
+        return state == State.CHANGED && nowNanos - currentNanos >= MAX_CHANGED_AGE_NANOS;
+    }
+
+    boolean isNearExpiry(long id, long nowNanos) {
+        return nowNanos - currentNanos
+                >= MIN_REFRESH_AGE_NANOS + Math.unsignedMultiplyHigh(id * 0x9E37_79B9_7F4A_7C15L, REFRESH_RANGE_NANOS);
+    }
+
+    /** Whether the row has every required group, or was recently known to lack the others. */
+    boolean isSufficient(Scope scope, RequiredGroups groups, long nowNanos) {
+        return (row != null && groups.isSatisfiedBy(scope, row)) || groups.isRecent(currentNanos, nowNanos);
+    }
+}

@@ -1,0 +1,104 @@
+package io.trimfan.root.fetch;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.Row;
+import io.trimfan.root.fetch.CacheEntry.State;
+import io.trimfan.transport.Scheduler;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link RowCache} for users or for candidates. It decides which rows to use, and which to fetch. */
+final class ScopeCache {
+    /** Changes are applied in batches of this size, so that a backfill delays an insertion only briefly. */
+    private static final int CHANGE_BATCH_SIZE = 1024;
+
+    private final Scope scope;
+    private final Scheduler scheduler;
+    private final RowTable table;
+    private final RowLoader loader;
+    private final RefreshQueue refreshQueue;
+
+    ScopeCache(
+            Scope scope,
+            RowSource source,
+            long capacityBytes,
+            int refreshCapacity,
+            Scheduler scheduler,
+            MeterRegistry registry) {
+        this.scope = scope;
+        this.scheduler = scheduler;
+        table = new RowTable(capacityBytes);
+        loader = new RowLoader(scope, source, table, scheduler::getNanoTime, registry);
+        refreshQueue = new RefreshQueue(scheduler, refreshCapacity, this::refreshRows);
+    }
+
+    RowLookup lookUpRows(long[] ids, RequiredGroups groups, ValueDemand demand, FeedCoverage coverage, long nowNanos) {
+        RowLookup lookup =
+                new RowLookup(ids, entry -> !entry.isExpired(nowNanos) && entry.isSufficient(scope, groups, nowNanos));
+        RowLoader.Batch batch = loader.createBatch(groups, nowNanos);
+        @Nullable CacheEntry[] entries = table.findEntries(ids, coverage, nowNanos);
+        Row completeRow = null;
+        for (int index = 0; index < ids.length; index++) {
+            long id = ids[index];
+            CacheEntry entry = entries[index];
+            if (entry == null || entry.isExpired(nowNanos) || lacksValues(id, entry, demand, nowNanos)) {
+                lookup.addMiss(index, batch.requestRow(id));
+                continue;
+            }
+            // A row that lacks a group still serves the other partitions if its refetch fails.
+            Row row = entry.row();
+            lookup.setCachedRow(index, row);
+            // Most rows have the same shape, so the names of their groups are compared once.
+            boolean complete = row != null && completeRow != null && row.hasSameShape(completeRow);
+            if (!complete && row != null && groups.isSatisfiedBy(scope, row)) {
+                complete = true;
+                completeRow = row;
+            }
+            if (!complete && !groups.isRecent(entry.currentNanos(), nowNanos)) {
+                lookup.addMiss(index, batch.requestRow(id));
+            } else if (entry.isOverdue(nowNanos)) {
+                lookup.addOptionalMiss(index, batch.requestRow(id));
+            } else if (entry.state() == State.CHANGED) {
+                refreshQueue.addUsedRow(id);
+            } else if (entry.isNearExpiry(id, nowNanos)) {
+                batch.requestRow(id);
+            }
+        }
+        batch.startFetch();
+        return lookup;
+    }
+
+    void invalidateRows(long[] ids) {
+        loader.invalidateRows(ids);
+    }
+
+    void markChanged(long[] ids, FeedCoverage coverage) {
+        for (int start = 0; start < ids.length; start += CHANGE_BATCH_SIZE) {
+            long[] batch = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + CHANGE_BATCH_SIZE));
+            refreshQueue.addPopularRows(loader.markChanged(batch, coverage));
+        }
+    }
+
+    void stopTracking(BitSet slots, long fromNanos) {
+        loader.stopTracking(slots, fromNanos);
+    }
+
+    private CompletableFuture<?> refreshRows(long[] ids) {
+        long nowNanos = scheduler.getNanoTime();
+        RowLoader.Batch batch = loader.createBatch(
+                new RequiredGroups(List.of(), List.of(), nowNanos - CacheEntry.MAX_ABSENCE_AGE_NANOS), nowNanos);
+        Arrays.stream(ids).filter(table::isChanged).forEach(batch::requestRow);
+        return batch.startFetch();
+    }
+
+    private static boolean lacksValues(long id, CacheEntry entry, ValueDemand demand, long nowNanos) {
+        Row row = entry.row();
+        return row != null
+                && !row.hasValues()
+                && (entry.isOverdue(nowNanos) || demand.needsValues(id, row.getRevision()));
+    }
+}

@@ -1,0 +1,248 @@
+package io.trimfan.root.fetch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.core.snapshot.RowFetch.FallbackRow;
+import io.trimfan.store.ValkeyKeys;
+import io.trimfan.store.feed.ChangeListener;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** How a {@link RowCache} uses a change feed. Times are in milliseconds. */
+class RowCacheFeedTest {
+    private static final RequiredGroups NO_GROUPS = new RequiredGroups(List.of(), List.of(), 0);
+
+    private record Fetch(List<Long> ids, RowFetch result) {}
+
+    private final List<Fetch> fetches = new ArrayList<>();
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final RowCache cache = new RowCache(this::startFetch, 16 << 20, scheduler, new SimpleMeterRegistry());
+
+    @Test
+    void rowExpires29SecondsAfterTheLastProof() {
+        loadRows(1000, 1);
+        prove(0, 600_000);
+
+        assertThat(lookUpRows(620_000, 1).getMissCount()).isZero();
+        assertThat(fetches).isEmpty();
+        assertThat(lookUpRows(628_999, 1).getMissCount()).isZero();
+        assertThat(lookUpRows(629_000, 1).getMissCount()).isOne();
+    }
+
+    @Test
+    void proofsAfterAGapApplyOnlyToRowsFetchedAfterIt() {
+        loadRows(1000, 1);
+        prove(0, 100_000);
+        loadRows(100_500, 2);
+        loadRows(101_000, 3);
+        for (long millis = 101_000; millis < 120_000; millis += 1000) {
+            prove(millis, millis + 500);
+        }
+
+        assertThat(lookUpRows(128_999, 1).getMissCount()).isZero();
+        assertThat(lookUpRows(129_000, 1).getMissCount()).isOne();
+        assertThat(lookUpRows(129_500, 2).getMissCount()).isOne();
+    }
+
+    @Test
+    void lateProofClosesAGap() {
+        loadRows(1000, 1);
+        prove(0, 10_000);
+        prove(12_000, 100_000);
+        prove(9000, 13_000);
+
+        assertThat(lookUpRows(100_000, 1).getMissCount()).isZero();
+    }
+
+    @Test
+    void proofAppliesOnlyToItsSlots() {
+        loadRows(1000, 1, 2);
+        BitSet slots = new BitSet();
+        slots.set(ValkeyKeys.getSlot(Scope.CANDIDATE, 1));
+        cache.onProof(slots, 0, MILLISECONDS.toNanos(100_000));
+
+        lookUpRows(100_000, 1, 2);
+        assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(2L));
+    }
+
+    @Test
+    void changedRowIsUsedOnlyBrieflyAfterTheLastProofBeforeItsChange() {
+        loadRows(1000, 1);
+        prove(0, 100_000);
+        reportChanges(100_500, 1);
+        prove(100_000, 101_500);
+
+        assertThat(lookUpRows(101_799, 1).getMissCount()).isZero();
+        RowLookup lookup = lookUpRows(101_800, 1);
+        completeFetches(8);
+        assertThat(lookup.collectRows().getRevision(0)).isEqualTo(8);
+    }
+
+    @Test
+    void changedRowStandsInForAFailedFetchUntilItExpires() {
+        loadRows(1000, 1);
+        reportChanges(1100, 1);
+
+        FetchedRows early = lookUpRows(29_999, 1).collectRows();
+        assertThat(early.getRevision(0)).isEqualTo(7);
+        assertThat(early.failedIndexes().isEmpty()).isTrue();
+        assertThat(lookUpRows(30_000, 1).collectRows().failedIndexes().get(0)).isTrue();
+    }
+
+    @Test
+    void changeThatRacesWithAFetchIsNotLost() {
+        lookUpRows(1000, 1);
+        reportChanges(1001, 1);
+        completeFetches(7);
+        prove(0, 3000);
+
+        assertThat(lookUpRows(3000, 1).getMissCount()).isOne();
+    }
+
+    @Test
+    void absenceLastsUntilTheEntityIsWritten() {
+        lookUpRows(1000, 1);
+        fetches.removeLast().result.rows().complete(new Row[1]);
+        prove(0, 100_000);
+        assertThat(lookUpRows(100_500, 1).getMissCount()).isZero();
+
+        reportChanges(100_600, 1);
+        prove(100_000, 101_000);
+        assertThat(lookUpRows(101_000, 1).getMissCount()).isOne();
+    }
+
+    @Test
+    void replicaRowAndSlowFetchAreNotProven() {
+        lookUpRows(1000, 1);
+        RowFetch fetch = fetches.removeLast().result;
+        fetch.fallbackRows().complete(List.of(new FallbackRow<>(0, Row.of(7, List.of()), 1)));
+        fetch.rows().completeExceptionally(new IOException("connection reset"));
+        lookUpRows(1000, 2);
+        scheduler.advanceToMillis(2000);
+        completeFetches(7);
+        prove(0, 30_000);
+
+        assertThat(lookUpRows(30_000, 1, 2).getMissCount()).isEqualTo(2);
+    }
+
+    @Test
+    void rollbackExemptsOnlyRecentAndPendingRowsFromProofs() {
+        loadRows(1000, 1);
+        loadRows(9500, 2);
+        lookUpRows(11_000, 3);
+        cache.onRollback(createAllSlots(), MILLISECONDS.toNanos(10_000));
+        completeFetches(7);
+        prove(0, 100_000);
+
+        lookUpRows(100_000, 1, 2, 3);
+        assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(2L, 3L));
+    }
+
+    @Test
+    void hotRowGetsFewRevisionsAndIsNeverAMiss() {
+        loadRows(0, 1);
+        Set<Long> revisions = new HashSet<>();
+        for (long millis = 10; millis <= 10_000; millis += 10) {
+            reportChanges(millis, 1);
+            completeFetches(millis);
+            if (millis % 500 == 0) {
+                prove(millis - 500, millis);
+            }
+            RowLookup lookup = lookUpRows(millis, 1);
+            assertThat(lookup.getMissCount()).isZero();
+            revisions.add(lookup.collectRows().getRevision(0));
+            assertThat(lookup.collectRows().getRevision(0)).isGreaterThan(millis - 500);
+        }
+        assertThat(revisions).hasSizeBetween(20, 26);
+    }
+
+    @Test
+    void onlyRowsThatWereUsedAgainAreRefreshedBeforeTheirNextUse() {
+        loadRows(1000, 1, 2);
+        lookUpRows(5000, 1);
+        prove(0, 10_000);
+        reportChanges(10_000, 1, 2, 3);
+        scheduler.advanceToMillis(10_400);
+        assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(1L));
+
+        completeFetches(8);
+        reportChanges(12_000, 1);
+        scheduler.advanceToMillis(20_000);
+        assertThat(fetches).isEmpty();
+    }
+
+    @Test
+    void backfillCausesABoundedNumberOfBackgroundFetches() {
+        long[] ids = LongStream.range(0, 20_000).toArray();
+        loadRows(1000, ids);
+        loadRows(5000, ids);
+        prove(0, 10_000);
+        reportChanges(10_000, ids);
+        lookUpRows(10_000, 19_999);
+        for (long millis = 10_000; millis < 20_000; millis += 10) {
+            scheduler.advanceToMillis(millis);
+            fetches.forEach(fetch -> completeFetch(fetch, 8));
+        }
+
+        assertThat(fetches).flatExtracting(Fetch::ids).hasSize(1025).contains(19_999L);
+    }
+
+    private void loadRows(long millis, long... ids) {
+        lookUpRows(millis, ids);
+        completeFetches(7);
+    }
+
+    @CanIgnoreReturnValue
+    private RowLookup lookUpRows(long millis, long... ids) {
+        scheduler.advanceToMillis(millis);
+        return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, ValueDemand.ALWAYS, scheduler.getNanoTime());
+    }
+
+    private void reportChanges(long millis, long... ids) {
+        scheduler.advanceToMillis(millis);
+        cache.onChanges(Scope.CANDIDATE, ids);
+    }
+
+    private void prove(long fromMillis, long toMillis) {
+        cache.onProof(createAllSlots(), MILLISECONDS.toNanos(fromMillis), MILLISECONDS.toNanos(toMillis));
+    }
+
+    private static BitSet createAllSlots() {
+        BitSet slots = new BitSet();
+        slots.set(0, ChangeListener.SLOT_COUNT);
+        return slots;
+    }
+
+    private RowFetch startFetch(Scope scope, long[] ids) {
+        RowFetch result = new RowFetch(new CompletableFuture<>(), new CompletableFuture<>());
+        fetches.add(new Fetch(Arrays.stream(ids).boxed().toList(), result));
+        return result;
+    }
+
+    private void completeFetches(long revision) {
+        fetches.forEach(fetch -> completeFetch(fetch, revision));
+        fetches.clear();
+    }
+
+    private static void completeFetch(Fetch fetch, long revision) {
+        fetch.result
+                .rows()
+                .complete(
+                        fetch.ids.stream().map(_ -> Row.of(revision, List.of())).toArray(Row[]::new));
+    }
+}

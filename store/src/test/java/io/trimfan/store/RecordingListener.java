@@ -1,0 +1,82 @@
+package io.trimfan.store;
+
+import static org.awaitility.Awaitility.await;
+
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.store.feed.ChangeListener;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Records a change feed, and tells what it has proven about a candidate. */
+final class RecordingListener implements ChangeListener {
+    private record Proof(BitSet slots, long fromNanos, long toNanos) {}
+
+    private final Map<Scope, Set<Long>> changedIds =
+            Map.of(Scope.USER, new HashSet<>(), Scope.CANDIDATE, new HashSet<>());
+    private final List<Proof> proofs = new ArrayList<>();
+    private int rollbackCount;
+
+    @Override
+    public synchronized void onChanges(Scope scope, long[] ids) {
+        for (long id : ids) {
+            changedIds.get(scope).add(id);
+        }
+    }
+
+    @Override
+    public synchronized void onProof(BitSet slots, long fromNanos, long toNanos) {
+        proofs.add(new Proof((BitSet) slots.clone(), fromNanos, toNanos));
+    }
+
+    @Override
+    public synchronized void onRollback(BitSet slots, long fromNanos) {
+        rollbackCount++;
+    }
+
+    synchronized Set<Long> getChangedIds(Scope scope) {
+        return Set.copyOf(changedIds.get(scope));
+    }
+
+    synchronized int getRollbackCount() {
+        return rollbackCount;
+    }
+
+    /** Waits for a proof of the candidate's slot that reaches the present, and returns a time that it covers. */
+    long awaitProof(long id) {
+        long nowNanos = System.nanoTime();
+        return await().atMost(ValkeyServer.TIMEOUT)
+                .pollInterval(Duration.ofMillis(20))
+                .until(() -> listProofs(id), all -> !all.isEmpty() && all.getLast().toNanos - nowNanos > 0)
+                .getLast()
+                .toNanos;
+    }
+
+    /** Whether the proofs for the candidate's slot leave no gap between the two times. */
+    boolean isCovered(long id, long fromNanos, long toNanos) {
+        long reachedNanos = fromNanos;
+        for (Proof proof : listProofs(id)) {
+            if (proof.fromNanos <= reachedNanos) {
+                reachedNanos = Math.max(reachedNanos, proof.toNanos);
+            }
+        }
+        return reachedNanos >= toNanos;
+    }
+
+    void awaitCoverage(long id, long fromNanos) {
+        long nowNanos = System.nanoTime();
+        await().atMost(ValkeyServer.TIMEOUT).until(() -> isCovered(id, fromNanos, nowNanos));
+    }
+
+    private synchronized List<Proof> listProofs(long id) {
+        return proofs.stream()
+                .filter(proof -> proof.slots.get(ValkeyKeys.getSlot(Scope.CANDIDATE, id)))
+                .sorted(Comparator.comparingLong(Proof::toNanos))
+                .toList();
+    }
+}

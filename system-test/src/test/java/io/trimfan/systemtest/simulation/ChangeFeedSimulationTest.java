@@ -1,0 +1,227 @@
+package io.trimfan.systemtest.simulation;
+
+import static io.trimfan.systemtest.simulation.SimulatedShards.ENTITY_COUNT;
+import static io.trimfan.systemtest.simulation.SimulatedShards.SHARD_COUNT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.fetch.RequiredGroups;
+import io.trimfan.root.fetch.RowCache;
+import io.trimfan.root.fetch.RowLookup;
+import io.trimfan.root.fetch.ValueDemand;
+import io.trimfan.store.feed.ChangeFeed;
+import io.trimfan.store.feed.ShardedFeed;
+import io.trimfan.systemtest.simulation.SimulatedShards.Shard;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A root's cache and the production feed, against a simulated store that fails. */
+@ExtendWith(QuietLogs.class)
+class ChangeFeedSimulationTest {
+    private static final long HEALTHY_BOUND_NANOS = SECONDS.toNanos(2);
+    private static final long PROMISED_BOUND_NANOS = SECONDS.toNanos(30);
+
+    enum Fault {
+        LOST_PRIMARY_CONNECTION,
+        LOST_REPLICA_CONNECTION,
+        REPLICA_RESYNCHRONIZATION,
+        FAILOVER,
+        FAILOVER_THAT_LOSES_WRITES,
+        PLANNED_FAILOVER,
+        PAUSED_ROOT,
+        ISOLATED_ROOT,
+        // Each of these leaves a gap.
+        LOST_CONNECTIONS,
+        LOST_CONNECTION_AND_RESYNCHRONIZATION,
+        RESTORE,
+        RESHARDING,
+        /** Not drawn at random: only a standalone server has SWAPDB, and no feed continues across its failover. */
+        SILENT_RESTORE
+    }
+
+    @Test
+    void healthyRootReadsOnlyChangedRowsAndUsesThemWithinTwoSeconds() {
+        Simulation simulation = new Simulation(1);
+        simulation.runTraffic(60_000);
+        long initialReadCount = simulation.store.readRowCount;
+        long initialWriteCount = simulation.writeCount;
+        simulation.runTraffic(300_000);
+
+        assertThat(simulation.maxStalenessNanos).isPositive().isLessThan(HEALTHY_BOUND_NANOS);
+        assertThat(simulation.store.readRowCount - initialReadCount)
+                .isLessThan(simulation.writeCount - initialWriteCount);
+    }
+
+    @ParameterizedTest
+    @EnumSource(from = "LOST_PRIMARY_CONNECTION", to = "ISOLATED_ROOT")
+    void singleFaultLeavesUnchangedRowsCached(Fault fault) {
+        Simulation simulation = new Simulation(2);
+        simulation.runTraffic(60_000);
+        simulation.injectFault(fault, simulation.store.shards.getFirst());
+        simulation.runTraffic(90_000);
+
+        assertThat(simulation.maxStalenessNanos).isLessThan(PROMISED_BOUND_NANOS);
+        assertThat(simulation.unchangedRowReadCount).isEqualTo(Simulation.UNCHANGED_ROW_COUNT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(from = "LOST_CONNECTIONS")
+    void gapMakesRowsExpire(Fault fault) {
+        Simulation simulation = new Simulation(3);
+        simulation.runTraffic(60_000);
+        simulation.injectFault(fault, simulation.store.shards.getFirst());
+        simulation.runTraffic(90_000);
+
+        assertThat(simulation.maxStalenessNanos).isLessThan(PROMISED_BOUND_NANOS);
+        assertThat(simulation.unchangedRowReadCount).isGreaterThan(Simulation.UNCHANGED_ROW_COUNT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void randomFaultsKeepThePromisedBoundAndTheFeedRecovers(long seed) {
+        Simulation simulation = new Simulation(seed);
+        RandomGenerator random = simulation.random;
+        for (int step = 0; step < 12; step++) {
+            simulation.runTraffic(random.nextLong(1L << random.nextInt(8, 17)));
+            simulation.injectFault(
+                    Fault.values()[random.nextInt(Fault.values().length - 1)],
+                    simulation.store.shards.get(random.nextInt(SHARD_COUNT)));
+        }
+        simulation.runTraffic(100_000);
+        assertThat(simulation.maxStalenessNanos).isLessThan(PROMISED_BOUND_NANOS);
+
+        simulation.maxStalenessNanos = 0;
+        simulation.runTraffic(20_000);
+        assertThat(simulation.maxStalenessNanos).isLessThan(HEALTHY_BOUND_NANOS);
+        assertThat(simulation.cache.getProvenFraction()).isOne();
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, 40);
+    }
+
+    /** Low IDs change often and most rarely, so that a missed change is not hidden by the next. The highest never do. */
+    private static final class Simulation {
+        static final int UNCHANGED_ROW_COUNT = 100;
+
+        final EventQueue events = new EventQueue();
+        final RandomGenerator random;
+        final SimulatedShards store;
+        final SimulatedProcess root;
+        final RowCache cache;
+        long maxStalenessNanos;
+        long writeCount;
+        long unchangedRowReadCount;
+
+        Simulation(long seed) {
+            random = new SplittableRandom(seed);
+            store = new SimulatedShards(events, random);
+            root = new SimulatedProcess("root", events, random);
+            var rowSource = store.createRowSource(root);
+            cache = new RowCache(
+                    (scope, ids) -> {
+                        unchangedRowReadCount += LongStream.of(ids)
+                                .filter(id -> id >= ENTITY_COUNT - UNCHANGED_ROW_COUNT)
+                                .count();
+                        return rowSource.startFetch(scope, ids);
+                    },
+                    4 << 20,
+                    root,
+                    new SimpleMeterRegistry());
+            pollFeed(new ShardedFeed(store.createFeedSource(root), cache, root, root::getNanoTime));
+            events.advanceMillis(2000);
+        }
+
+        void runTraffic(long millis) {
+            for (long offset = 0; offset < millis; offset += 100) {
+                events.scheduleAfterMillis(offset + random.nextInt(100), this::changeRow);
+                root.runAt(events.getNanoTime() + MILLISECONDS.toNanos(offset + random.nextInt(100)), this::lookUpRows);
+            }
+            events.advanceMillis(millis);
+        }
+
+        void injectFault(Fault fault, Shard shard) {
+            switch (fault) {
+                case LOST_PRIMARY_CONNECTION -> shard.primary.closeConnections();
+                case LOST_REPLICA_CONNECTION -> shard.replica.closeConnections();
+                case REPLICA_RESYNCHRONIZATION -> shard.resynchronizeReplica();
+                case FAILOVER -> shard.failOver();
+                case FAILOVER_THAT_LOSES_WRITES -> {
+                    shard.stallReplication(5000);
+                    changeRows();
+                    runTraffic(4000);
+                    shard.failOver();
+                }
+                case PLANNED_FAILOVER -> shard.switchRoles();
+                case PAUSED_ROOT -> root.pauseMillis(15_000);
+                case ISOLATED_ROOT -> root.isolateMillis(15_000);
+                case LOST_CONNECTIONS -> {
+                    shard.primary.closeConnections();
+                    shard.replica.closeConnections();
+                }
+                case LOST_CONNECTION_AND_RESYNCHRONIZATION -> {
+                    shard.primary.closeConnections();
+                    changeRows();
+                    shard.resynchronizeReplica();
+                }
+                case RESTORE -> shard.restoreBackup(true);
+                case SILENT_RESTORE -> shard.restoreBackup(false);
+                case RESHARDING ->
+                    store.migrateSlots(
+                            shard,
+                            store.shards.get((store.shards.indexOf(shard) + SHARD_COUNT - 1) % SHARD_COUNT),
+                            random.nextBoolean() ? 200 : 50_000);
+            }
+            changeRows();
+        }
+
+        private void changeRows() {
+            for (int count = 0; count < 30; count++) {
+                changeRow();
+            }
+        }
+
+        private void changeRow() {
+            long id = (long) Math.pow(ENTITY_COUNT - UNCHANGED_ROW_COUNT, random.nextDouble()) - 1;
+            writeCount++;
+            if (random.nextInt(10) == 0) {
+                store.deleteRow(id);
+            } else {
+                store.writeRow(id);
+            }
+        }
+
+        private void lookUpRows() {
+            long startNanos = events.getNanoTime();
+            long[] ids = random.longs(30, 0, ENTITY_COUNT).toArray();
+            RequiredGroups groups = new RequiredGroups(List.of(), List.of(), root.getNanoTime() - PROMISED_BOUND_NANOS);
+            RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, ids, groups, ValueDemand.ALWAYS, root.getNanoTime());
+            root.schedule(MILLISECONDS.toNanos(80), () -> {
+                FetchedRows rows = lookup.collectRows();
+                for (int index = 0; index < ids.length; index++) {
+                    if (!rows.failedIndexes().get(index)) {
+                        maxStalenessNanos = Math.max(
+                                maxStalenessNanos,
+                                store.getStalenessNanos(ids[index], rows.getRevision(index), startNanos));
+                    }
+                }
+            });
+        }
+
+        private void pollFeed(ChangeFeed feed) {
+            feed.poll();
+            root.schedule(MILLISECONDS.toNanos(ChangeFeed.POLL_INTERVAL_MILLIS), () -> pollFeed(feed));
+        }
+    }
+}
