@@ -45,6 +45,23 @@ same order for each candidate, but dispatches once per 64 rows, and decides a sp
 of it took 11.1 and 13.0 ms. It uses neither the importers, the row and column formats nor the Vector API. `CheckerTest`
 compares it with the product's importer and reference scorer.
 
+### Columns of 512 rows
+
+At 2,000 requests per second, checking took as long as the traffic. These are CPU times of the reference for one request, on 16
+threads of a host with a load average of 30 to 60. The scores and the required bytes of 2,400 requests were equal in every variant.
+
+| Design | ms |
+| --- | ---: |
+| 64 rows, row sets as bits | 13.1 to 15.2 |
+| Columns with NaN for null, filled by loops without branches; trees partition a list of rows | 10.0 to 11.1 |
+| Columns hold only non-null values; a split relabels only the non-null rows that leave its default direction | 8.5 to 9.5 |
+| The same, but only columns of 64 rows or more use the loops without branches (chosen) | 5.0 to 5.9 |
+
+Block sizes from 128 to 1,024 rows were within the noise of each other. The last step was a surprise: user features (one row) and
+sparse features (45 rows) went through the same hash loop as dense columns, and that loop alone then took 18% of the profile
+instead of 3%. The likely cause is that the JIT unrolls and vectorizes by the profiled trip count. The source is still plain scalar
+Java, with each candidate's operations in the same order.
+
 ## The driver
 
 | Change | Answered request | Refused request |
@@ -73,3 +90,8 @@ counters only divide a partition's required bytes among its replicas, and the ch
 
 The first search lowered the rate by 4%, then 8%, then 12% and so on after each failed confirmation. On the noisy machine
 it answered confirmations of 99.84% and 99.87% with drops of 11% and 18%. A near miss now takes a single 4% step.
+
+That search did not finish within 12 minutes. A confirmation at 400 requests per second lasts 150 s, and one that had lost its 60
+requests in the first seconds still ran to its end. Now the driver counts the requests that it can see to be incomplete, and ends
+a trial that can no longer pass. Probes last 6 s instead of 8 and double the rate, and the step after a near miss grows with every
+second failure.

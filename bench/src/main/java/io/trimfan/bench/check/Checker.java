@@ -33,6 +33,9 @@ public final class Checker {
     final RowIndex rows;
     final VersionTimeline timeline;
     final RowBlock.Layout layout;
+
+    @SuppressWarnings("ThreadLocalUsage") // The blocks belong to this layout, and to threads that end with checkLog.
+    final ThreadLocal<RowBlock> blocks;
     /** By model index and version. */
     final Table<Integer, String, ReferenceModel> models;
 
@@ -48,6 +51,7 @@ public final class Checker {
         List<GeneratedFeature> features = new ArrayList<>(dataset.getFeatures());
         history.versions().forEach(derivation -> features.addAll(generator.deriveVersion(derivation)));
         layout = new RowBlock.Layout(features);
+        blocks = ThreadLocal.withInitial(() -> new RowBlock(layout));
         models = ImmutableTable.copyOf(
                 Tables.transformValues(generator.copyVersions(), spec -> new ReferenceModel(spec, layout)));
     }

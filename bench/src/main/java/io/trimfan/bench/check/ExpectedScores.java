@@ -10,6 +10,7 @@ import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedRequest;
 import io.trimfan.core.catalog.Feature;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -33,14 +34,15 @@ final class ExpectedScores {
     private final @Nullable RowVersion userRow;
     private final List<@Nullable RowVersion> candidateRows;
     private final RowBlock block;
-    private final long[] presentRowsByGroup;
+    private final BitSet[] absentRowsByGroup;
     private final Map<ReferenceModel, Expectation> expectations;
     private long unionBits;
 
-    /** A null row is one for which the response names no revision. */
+    /** Overwrites {@code block}. A null row is one for which the response names no revision. */
     ExpectedScores(
             Dataset dataset,
             RowBlock.Layout layout,
+            RowBlock block,
             Set<ReferenceModel> models,
             GeneratedRequest request,
             @Nullable RowVersion userRow,
@@ -49,8 +51,8 @@ final class ExpectedScores {
         this.request = request;
         this.userRow = userRow;
         this.candidateRows = candidateRows;
-        block = new RowBlock(layout);
-        presentRowsByGroup = new long[layout.getGroups().size()];
+        this.block = block;
+        absentRowsByGroup = new BitSet[layout.getGroups().size()];
         expectations = Maps.toMap(models, _ -> new Expectation(candidateRows.size()));
 
         Set<Integer> readGroups = models.stream()
@@ -63,7 +65,7 @@ final class ExpectedScores {
         loadRows(groups, false, 0, 1);
         expectations.forEach((model, expectation) -> {
             expectation.prefix = model.getScorer().computePrefix(block);
-            expectation.requiredBits = countRequiredBits(model, false, RowBlock.FIRST_ROW);
+            expectation.requiredBits = countRequiredBits(model, false, new BitSet());
         });
         for (int first = 0; first < candidateRows.size(); first += RowBlock.MAX_ROW_COUNT) {
             scoreBlock(groups, first, Math.min(RowBlock.MAX_ROW_COUNT, candidateRows.size() - first));
@@ -89,26 +91,28 @@ final class ExpectedScores {
         loadRows(groups, true, firstIndex, rowCount);
         float[] sums = new float[rowCount];
         expectations.forEach((model, expectation) -> {
-            long scorableRows = -1;
+            BitSet unscorableRows = new BitSet();
             for (Group group : model.getGroups()) {
-                long presentRows = presentRowsByGroup[group.index()];
-                if (group.scope().isPerCandidate() || presentRows == 0) {
-                    scorableRows &= presentRows;
+                BitSet absentRows = absentRowsByGroup[group.index()];
+                if (group.scope().isPerCandidate()) {
+                    unscorableRows.or(absentRows);
+                } else if (!absentRows.isEmpty()) {
+                    unscorableRows.set(0, rowCount);
                 }
             }
             Arrays.fill(sums, expectation.prefix);
             model.getScorer().addTerms(block, sums);
             for (int row = 0; row < rowCount; row++) {
-                expectation.scores[firstIndex + row] = ((scorableRows >>> row) & 1) != 0 ? sums[row] : Float.NaN;
+                expectation.scores[firstIndex + row] = unscorableRows.get(row) ? Float.NaN : sums[row];
             }
-            expectation.requiredBits += countRequiredBits(model, true, scorableRows);
+            expectation.requiredBits += countRequiredBits(model, true, unscorableRows);
         });
     }
 
-    private long countRequiredBits(ReferenceModel model, boolean perCandidate, long rows) {
+    private long countRequiredBits(ReferenceModel model, boolean perCandidate, BitSet excludedRows) {
         return model.getGroups().stream()
                 .filter(group -> group.scope().isPerCandidate() == perCandidate)
-                .mapToLong(group -> block.countRequiredBits(group.slots(), rows))
+                .mapToLong(group -> block.countRequiredBits(group.slots(), excludedRows))
                 .sum();
     }
 
@@ -119,15 +123,15 @@ final class ExpectedScores {
             }
             // An absent row gets the values of seed 0, and its score is discarded.
             long[] rowSeeds = new long[rowCount];
-            long presentRows = 0;
+            BitSet absentRows = new BitSet();
             for (int row = 0; row < rowCount; row++) {
                 OptionalLong rowSeed = findRowSeed(group, firstIndex + row);
                 rowSeeds[row] = rowSeed.orElse(0);
-                presentRows |= rowSeed.isPresent() ? 1L << row : 0;
+                absentRows.set(row, rowSeed.isEmpty());
             }
             block.loadGroup(group, rowSeeds);
-            presentRowsByGroup[group.index()] = presentRows;
-            unionBits += block.countRequiredBits(group.slots(), presentRows);
+            absentRowsByGroup[group.index()] = absentRows;
+            unionBits += block.countRequiredBits(group.slots(), absentRows);
         }
     }
 

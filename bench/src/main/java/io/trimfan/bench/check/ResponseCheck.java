@@ -83,8 +83,8 @@ final class ResponseCheck {
         resolveRows();
         List<Answer> answers = checkCoverage();
         Set<ReferenceModel> models = answers.stream().map(Answer::model).collect(toSet());
-        ExpectedScores expected =
-                new ExpectedScores(checker.dataset, checker.layout, models, request, userRow, candidateRows);
+        ExpectedScores expected = new ExpectedScores(
+                checker.dataset, checker.layout, checker.blocks.get(), models, request, userRow, candidateRows);
         for (Answer answer : answers) {
             checkScores(answer, expected.getScores(answer.model()));
             long byteCount = expected.getRequiredBytes(answer.model());

@@ -8,25 +8,26 @@ import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.catalog.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The untrimmed values of one user, one context and up to 64 candidates and pairs, straight from the generator. A set
- * of rows is a {@code long} with one bit each; the user and the context are row 0. Not thread-safe.
+ * The untrimmed values of one user, one context and a block of candidates and pairs, straight from the generator, with
+ * one array per element of a feature. The user and the context are row 0. Not thread-safe.
  */
 final class RowBlock {
-    static final int MAX_ROW_COUNT = Long.SIZE;
-    static final long FIRST_ROW = 1;
 
-    /** A feature's location. */
-    record Slot(GeneratedFeature feature, int index, int valueOffset, int rowCapacity) {
-        /** Returns the offset of an element's row 0 for {@link #getValue}. */
-        int getElementOffset(int elementIndex) {
-            return valueOffset + elementIndex * rowCapacity;
-        }
-    }
+    static final int MAX_ROW_COUNT = 512;
+
+    // The JIT does not vectorize a loop whose profile shows mostly short runs (journal/checker.md).
+    private static final int MIN_BULK_ROW_COUNT = 64;
+
+    /** A feature's location. Its element {@code i} is in the column {@code firstColumn + i}. */
+    record Slot(GeneratedFeature feature, int index, int firstColumn) {}
 
     /** The features of one group, which are present or absent together. */
     record Group(int index, Scope scope, String name, List<Slot> slots) {}
@@ -35,17 +36,16 @@ final class RowBlock {
     static final class Layout {
         private final Map<String, Slot> slotByName = new HashMap<>();
         private final List<Group> groups = new ArrayList<>();
-        private final int valueCount;
+        private final int columnCount;
 
         Layout(List<GeneratedFeature> features) {
-            int valueOffset = 0;
+            int column = 0;
             for (GeneratedFeature feature : features) {
                 Feature definition = feature.getDefinition();
-                int rowCapacity = definition.scope().isPerCandidate() ? MAX_ROW_COUNT : 1;
-                slotByName.put(definition.name(), new Slot(feature, slotByName.size(), valueOffset, rowCapacity));
-                valueOffset += definition.getElementCount() * rowCapacity;
+                slotByName.put(definition.name(), new Slot(feature, slotByName.size(), column));
+                column += definition.getElementCount();
             }
-            valueCount = valueOffset;
+            columnCount = column;
             for (FeatureGroup group : GeneratedFeature.toCatalog(features).getGroups()) {
                 List<Slot> slots = group.features().stream().map(this::getSlot).toList();
                 groups.add(new Group(groups.size(), group.scope(), group.name(), slots));
@@ -61,95 +61,128 @@ final class RowBlock {
         }
     }
 
-    private final float[] values;
-    private final long[] nullRowsBySlot;
+    private final float[][] columns;
+    private final int[][] nonNullRowsBySlot;
     private final long[][][] listBySlotAndRow;
+    private final long[] requiredBitsBySlot;
+    private final int[] rowScratch = new int[MAX_ROW_COUNT];
+    private final long[] bitScratch = new long[MAX_ROW_COUNT];
 
     RowBlock(Layout layout) {
-        values = new float[layout.valueCount];
-        nullRowsBySlot = new long[layout.slotByName.size()];
-        listBySlotAndRow = new long[nullRowsBySlot.length][][];
-    }
-
-    static long selectFirstRows(int rowCount) {
-        return -1L >>> (Long.SIZE - rowCount);
+        columns = new float[layout.columnCount][];
+        for (Slot slot : layout.slotByName.values()) {
+            Feature definition = slot.feature().getDefinition();
+            for (int element = 0; element < definition.getElementCount(); element++) {
+                columns[slot.firstColumn() + element] =
+                        new float[definition.scope().isPerCandidate() ? MAX_ROW_COUNT : 1];
+            }
+        }
+        nonNullRowsBySlot = new int[layout.slotByName.size()][];
+        listBySlotAndRow = new long[nonNullRowsBySlot.length][][];
+        requiredBitsBySlot = new long[nonNullRowsBySlot.length];
     }
 
     /** Generates one row of {@code group} per seed. */
     void loadGroup(Group group, long[] rowSeeds) {
-        long allRows = selectFirstRows(rowSeeds.length);
+        int[] allRows = IntStream.range(0, rowSeeds.length).toArray();
         for (Slot slot : group.slots()) {
-            long nullRows = findNullRows(slot.feature(), rowSeeds);
-            nullRowsBySlot[slot.index()] = nullRows;
-            if (slot.feature().getDefinition().list()) {
-                loadLists(slot, rowSeeds);
-            } else {
-                loadElements(slot, rowSeeds, allRows & ~nullRows);
-            }
+            Feature definition = slot.feature().getDefinition();
+            int[] rows = definition.nullable() ? findNonNullRows(slot.feature(), rowSeeds) : allRows;
+            nonNullRowsBySlot[slot.index()] = rows;
+            long valueBits = definition.list() ? loadLists(slot, rowSeeds, rows) : loadElements(slot, rowSeeds, rows);
+            requiredBitsBySlot[slot.index()] = valueBits + (definition.nullable() ? rowSeeds.length : 0);
         }
     }
 
-    long getNullRows(Slot slot) {
-        return nullRowsBySlot[slot.index()];
+    /** Returns the rows whose value is not null, in ascending order. Not a copy. */
+    int[] getNonNullRows(Slot slot) {
+        return nonNullRowsBySlot[slot.index()];
     }
 
-    /** Returns an element of a scalar or vector that is not null. */
-    float getValue(int elementOffset, int row) {
-        return values[elementOffset + row];
+    /** Returns one element of a scalar or vector for each of {@link #getNonNullRows}, in that order. Not a copy. */
+    float[] getColumn(int column) {
+        return columns[column];
     }
 
-    /** Returns the IDs of a list that is not null. */
-    long[] getList(Slot slot, int row) {
+    /** Returns the IDs of a list, or null. */
+    long @Nullable [] getList(Slot slot, int row) {
         return listBySlotAndRow[slot.index()][row];
     }
 
-    /** Returns the size of the values of {@code slots} in {@code rows}, as required bytes are defined. */
-    long countRequiredBits(List<Slot> slots, long rows) {
+    /** Returns the size of the values of {@code slots} outside {@code excludedRows}, as required bytes are defined. */
+    long countRequiredBits(List<Slot> slots, BitSet excludedRows) {
         long bitCount = 0;
         for (Slot slot : slots) {
-            Feature definition = slot.feature().getDefinition();
-            long nonNullRows = rows & ~getNullRows(slot);
-            long elementBits = (long) Byte.SIZE * definition.type().getByteWidth();
-            bitCount += definition.nullable() ? Long.bitCount(rows) : 0;
-            if (definition.list()) {
-                for (long rest = nonNullRows; rest != 0; rest &= rest - 1) {
-                    bitCount += Integer.SIZE + elementBits * getList(slot, Long.numberOfTrailingZeros(rest)).length;
-                }
-            } else {
-                bitCount += elementBits * definition.getElementCount() * Long.bitCount(nonNullRows);
+            bitCount += requiredBitsBySlot[slot.index()];
+            for (int row = excludedRows.nextSetBit(0); row >= 0; row = excludedRows.nextSetBit(row + 1)) {
+                bitCount -= countRowBits(slot, row);
             }
         }
         return bitCount;
     }
 
-    private static long findNullRows(GeneratedFeature feature, long[] rowSeeds) {
-        long nullRows = 0;
-        if (feature.getDefinition().nullable()) {
-            for (int row = 0; row < rowSeeds.length; row++) {
-                nullRows |= feature.getNullBit(rowSeeds[row]) << row;
-            }
+    private long countRowBits(Slot slot, int row) {
+        Feature definition = slot.feature().getDefinition();
+        int presenceBits = definition.nullable() ? 1 : 0;
+        if (definition.list()) {
+            long[] list = getList(slot, row);
+            return presenceBits + (list == null ? 0 : countListBits(list));
         }
-        return nullRows;
+        return presenceBits + (Arrays.binarySearch(getNonNullRows(slot), row) < 0 ? 0 : countValueBits(definition));
     }
 
-    private void loadElements(Slot slot, long[] rowSeeds, long rows) {
+    private static long countListBits(long[] list) {
+        return Integer.SIZE + (long) Long.SIZE * list.length;
+    }
+
+    private static long countValueBits(Feature definition) {
+        return (long) Byte.SIZE * definition.type().getByteWidth() * definition.getElementCount();
+    }
+
+    private int[] findNonNullRows(GeneratedFeature feature, long[] rowSeeds) {
+        if (rowSeeds.length < MIN_BULK_ROW_COUNT) {
+            return IntStream.range(0, rowSeeds.length)
+                    .filter(row -> !feature.isNull(rowSeeds[row]))
+                    .toArray();
+        }
+        feature.fillNullBits(rowSeeds, bitScratch);
+        int rowCount = 0;
+        for (int row = 0; row < rowSeeds.length; row++) {
+            rowScratch[rowCount] = row;
+            rowCount += 1 - (int) bitScratch[row];
+        }
+        return Arrays.copyOf(rowScratch, rowCount);
+    }
+
+    /** Returns the size of the values in bits. */
+    private long loadElements(Slot slot, long[] rowSeeds, int[] rows) {
         GeneratedFeature feature = slot.feature();
         for (int element = 0; element < feature.getDefinition().getElementCount(); element++) {
-            int offset = slot.getElementOffset(element);
-            for (long rest = rows; rest != 0; rest &= rest - 1) {
-                int row = Long.numberOfTrailingZeros(rest);
-                values[offset + row] = feature.getFloat(rowSeeds[row], element);
+            float[] column = columns[slot.firstColumn() + element];
+            if (rows.length == rowSeeds.length && rows.length >= MIN_BULK_ROW_COUNT) {
+                feature.fillFloats(rowSeeds, element, bitScratch, column);
+            } else {
+                for (int index = 0; index < rows.length; index++) {
+                    column[index] = feature.getFloat(rowSeeds[rows[index]], element);
+                }
             }
         }
+        return rows.length * countValueBits(feature.getDefinition());
     }
 
-    private void loadLists(Slot slot, long[] rowSeeds) {
+    /** Returns the size of the lists in bits. */
+    private long loadLists(Slot slot, long[] rowSeeds, int[] rows) {
         long[][] lists = new long[rowSeeds.length][];
-        for (int row = 0; row < lists.length; row++) {
-            long rowSeed = rowSeeds[row];
-            lists[row] = new long[slot.feature().getLength(rowSeed)];
-            Arrays.setAll(lists[row], index -> slot.feature().getLong(rowSeed, index));
+        long bitCount = 0;
+        for (int row : rows) {
+            long[] list = new long[slot.feature().getLength(rowSeeds[row])];
+            for (int index = 0; index < list.length; index++) {
+                list[index] = slot.feature().getLong(rowSeeds[row], index);
+            }
+            lists[row] = list;
+            bitCount += countListBits(list);
         }
         listBySlotAndRow[slot.index()] = lists;
+        return bitCount;
     }
 }

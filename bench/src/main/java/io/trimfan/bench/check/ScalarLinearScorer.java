@@ -3,6 +3,7 @@ package io.trimfan.bench.check;
 import io.trimfan.bench.generator.LinearSpec;
 import io.trimfan.core.catalog.Feature;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Adds a linear model's products one by one, in canonical feature order. */
@@ -25,32 +26,41 @@ final class ScalarLinearScorer implements ScalarScorer {
     @Override
     public float computePrefix(RowBlock block) {
         float[] sum = {bias};
-        requestTerms.forEach(term -> addTerm(term, block, sum));
+        addTerms(requestTerms, block, sum);
         return sum[0];
     }
 
     @Override
     public void addTerms(RowBlock block, float[] sums) {
-        candidateTerms.forEach(term -> addTerm(term, block, sums));
+        addTerms(candidateTerms, block, sums);
     }
 
-    private static void addTerm(Term term, RowBlock block, float[] sums) {
-        if (term.spec().feature().getDefinition().list()) {
-            addBucketWeights(term, block, sums);
-        } else {
-            addProducts(term, block, sums);
+    private static void addTerms(List<Term> terms, RowBlock block, float[] sums) {
+        float[] scratch = new float[sums.length];
+        for (Term term : terms) {
+            if (term.spec().feature().getDefinition().list()) {
+                addBucketWeights(term, block, sums);
+            } else {
+                addProducts(term, block, sums, scratch);
+            }
         }
     }
 
-    private static void addProducts(Term term, RowBlock block, float[] sums) {
-        long nullRows = block.getNullRows(term.slot());
-        float nullValue = term.spec().nullValue();
+    private static void addProducts(Term term, RowBlock block, float[] sums, float[] scratch) {
+        int[] nonNullRows = block.getNonNullRows(term.slot());
         float[] weights = term.spec().weights();
         for (int element = 0; element < weights.length; element++) {
+            float[] values = block.getColumn(term.slot().firstColumn() + element);
+            if (nonNullRows.length < sums.length) {
+                Arrays.fill(scratch, term.spec().nullValue());
+                for (int index = 0; index < nonNullRows.length; index++) {
+                    scratch[nonNullRows[index]] = values[index];
+                }
+                values = scratch;
+            }
             float weight = weights[element];
-            int offset = term.slot().getElementOffset(element);
             for (int row = 0; row < sums.length; row++) {
-                sums[row] += weight * (((nullRows >>> row) & 1) != 0 ? nullValue : block.getValue(offset, row));
+                sums[row] += weight * values[row];
             }
         }
     }
@@ -58,10 +68,11 @@ final class ScalarLinearScorer implements ScalarScorer {
     private static void addBucketWeights(Term term, RowBlock block, float[] sums) {
         float[] weights = term.spec().weights();
         for (int row = 0; row < sums.length; row++) {
-            if (((block.getNullRows(term.slot()) >>> row) & 1) != 0) {
+            long[] list = block.getList(term.slot(), row);
+            if (list == null) {
                 sums[row] += term.spec().nullValue();
             } else {
-                for (long id : block.getList(term.slot(), row)) {
+                for (long id : list) {
                     sums[row] += weights[Math.floorMod(id, weights.length)];
                 }
             }

@@ -2,10 +2,15 @@ package io.trimfan.bench.check;
 
 import com.google.common.primitives.Floats;
 import io.trimfan.bench.generator.TreeSpec;
+import io.trimfan.core.catalog.Feature;
+import java.util.Arrays;
 
-/** Divides the rows at each split from a tree's root down, and adds each leaf to the rows that reach it. */
+/**
+ * Walks each tree once for all rows. The rows that have reached a node share a label. A split relabels only those that
+ * leave its default direction, so it never visits a null.
+ */
 final class ScalarTreeScorer implements ScalarScorer {
-    private record Split(RowBlock.Slot slot, int elementOffset, float threshold, boolean defaultLeft) {}
+    private record Split(RowBlock.Slot slot, int column, boolean perCandidate, float threshold, boolean defaultLeft) {}
 
     private final float baseScore;
     private final Split[][] splitsByTree;
@@ -23,8 +28,14 @@ final class ScalarTreeScorer implements ScalarScorer {
     }
 
     private static Split locateSplit(TreeSpec.Split split, RowBlock.Layout layout) {
-        RowBlock.Slot slot = layout.getSlot(split.feature().getDefinition());
-        return new Split(slot, slot.getElementOffset(split.elementIndex()), split.threshold(), split.defaultLeft());
+        Feature feature = split.feature().getDefinition();
+        RowBlock.Slot slot = layout.getSlot(feature);
+        return new Split(
+                slot,
+                slot.firstColumn() + split.elementIndex(),
+                feature.scope().isPerCandidate(),
+                split.threshold(),
+                split.defaultLeft());
     }
 
     @Override
@@ -34,39 +45,51 @@ final class ScalarTreeScorer implements ScalarScorer {
 
     @Override
     public void addTerms(RowBlock block, float[] sums) {
+        int[] labelByRow = new int[sums.length];
         for (int tree = 0; tree < splitsByTree.length; tree++) {
-            addLeaves(tree, 0, RowBlock.selectFirstRows(sums.length), block, sums);
+            float[] leafByLabel = new float[splitsByTree[tree].length + leavesByTree[tree].length];
+            Arrays.fill(labelByRow, 0);
+            visitNode(tree, 0, 0, block, labelByRow, leafByLabel);
+            for (int row = 0; row < sums.length; row++) {
+                sums[row] += leafByLabel[labelByRow[row]];
+            }
         }
     }
 
-    private void addLeaves(int tree, int node, long rows, RowBlock block, float[] sums) {
+    /** Takes the rows with {@code label} from {@code node} down to their leaves. A new label is a node's index. */
+    private void visitNode(int tree, int node, int label, RowBlock block, int[] labelByRow, float[] leafByLabel) {
         Split[] splits = splitsByTree[tree];
         if (node >= splits.length) {
-            float leaf = leavesByTree[tree][node - splits.length];
-            for (long rest = rows; rest != 0; rest &= rest - 1) {
-                sums[Long.numberOfTrailingZeros(rest)] += leaf;
-            }
-        } else if (rows != 0) {
-            long leftRows = selectLeftRows(splits[node], rows, block);
-            addLeaves(tree, 2 * node + 1, leftRows, block, sums);
-            addLeaves(tree, 2 * node + 2, rows & ~leftRows, block, sums);
+            leafByLabel[label] = leavesByTree[tree][node - splits.length];
+            return;
         }
+        Split split = splits[node];
+        int defaultChild = 2 * node + (split.defaultLeft() ? 1 : 2);
+        int otherChild = 2 * node + (split.defaultLeft() ? 2 : 1);
+        int[] rows = block.getNonNullRows(split.slot());
+        float[] values = block.getColumn(split.column());
+        if (!split.perCandidate()) {
+            boolean isDefault = rows.length == 0 || (values[0] < split.threshold()) == split.defaultLeft();
+            visitNode(tree, isDefault ? defaultChild : otherChild, label, block, labelByRow, leafByLabel);
+            return;
+        }
+        if (relabelRows(split, rows, values, label, otherChild, labelByRow)) {
+            visitNode(tree, otherChild, otherChild, block, labelByRow, leafByLabel);
+        }
+        visitNode(tree, defaultChild, label, block, labelByRow, leafByLabel);
     }
 
-    private static long selectLeftRows(Split split, long rows, RowBlock block) {
-        if (split.slot().rowCapacity() == 1) {
-            return compareRows(split, RowBlock.FIRST_ROW, block) == 0 ? 0 : rows;
+    /** Returns whether any row got {@code newLabel}. The loop has no branch, because none would be predictable. */
+    private static boolean relabelRows(
+            Split split, int[] rows, float[] values, int label, int newLabel, int[] labelByRow) {
+        int defaultLeft = split.defaultLeft() ? 1 : 0;
+        int movedCount = 0;
+        for (int index = 0; index < rows.length; index++) {
+            int left = values[index] < split.threshold() ? 1 : 0;
+            int moved = (labelByRow[rows[index]] == label ? 1 : 0) & (left ^ defaultLeft);
+            labelByRow[rows[index]] += moved * (newLabel - label);
+            movedCount += moved;
         }
-        return compareRows(split, rows, block);
-    }
-
-    private static long compareRows(Split split, long rows, RowBlock block) {
-        long nullRows = rows & block.getNullRows(split.slot());
-        long leftRows = split.defaultLeft() ? nullRows : 0;
-        for (long rest = rows & ~nullRows; rest != 0; rest &= rest - 1) {
-            int row = Long.numberOfTrailingZeros(rest);
-            leftRows |= (block.getValue(split.elementOffset(), row) < split.threshold() ? 1L : 0L) << row;
-        }
-        return leftRows;
+        return movedCount > 0;
     }
 }

@@ -38,19 +38,21 @@ public final class DriverProcess implements AutoCloseable {
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("driver", true), EpollIoHandler.newFactory());
         DriverWarmUp.warmUp(ChildProcess.readCommand(Workload.class), eventLoops);
+        ChildProcess.sendReply("idle");
         while (true) {
-            ChildProcess.sendReply("idle");
             Job job = ChildProcess.readCommand(Job.class);
             List<HostAndPort> roots =
                     job.cluster().roots().stream().map(HostAndPort::fromString).toList();
+            double seconds;
             try (LoadDriver driver = new LoadDriver(
                     job.plan(), roots, job.cluster().loadCredentials(), eventLoops, Path.of(job.logFile()))) {
                 driver.waitUntilConnected();
                 // Promotes the long-lived objects now, so that no young collection under load copies them.
                 System.gc();
                 ChildProcess.sendReply("connected");
-                driver.sendTraffic(ChildProcess.readCommand(Double.class));
+                seconds = driver.sendTraffic(ChildProcess.readCommand(Double.class));
             }
+            ChildProcess.sendReply(seconds);
         }
     }
 
@@ -66,9 +68,14 @@ public final class DriverProcess implements AutoCloseable {
         runCommand(new Job(plan, cluster, logFile.toString()));
     }
 
-    /** Runs the prepared trial with its warm-up ending at {@code origin}, and returns once its log is complete. */
-    public void sendTraffic(double origin) {
-        runCommand(origin);
+    /**
+     * Runs the prepared trial with its warm-up ending at {@code origin}, until its log is complete.
+     *
+     * @return the seconds of traffic after the warm-up
+     */
+    public double sendTraffic(double origin) {
+        process.sendCommand(origin);
+        return process.readReply(Double.class);
     }
 
     private void runCommand(Object command) {

@@ -33,6 +33,7 @@ public record Exchange(
             output.writeFixed32NoTag(checksum.crc());
         }
         output.writeBytesNoTag(digest.strippedResponse());
+        output.writeBoolNoTag(digest.hasMissingPartition());
     }
 
     static Exchange readFrom(CodedInputStream input) throws IOException {
@@ -45,7 +46,7 @@ public record Exchange(
         for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
             checksums.add(new ResponseDigest.ScoreChecksum(input.readUInt32(), input.readFixed32()));
         }
-        ResponseDigest digest = new ResponseDigest(input.readBytes(), checksums);
+        ResponseDigest digest = new ResponseDigest(input.readBytes(), checksums, input.readBool());
         return new Exchange(requestNumber, scheduledAt, sendDelay, latency, status, digest);
     }
 }

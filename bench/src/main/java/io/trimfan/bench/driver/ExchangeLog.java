@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /** The file through which a driver passes its exchanges to the checker. A thread of its own does the writing. */
 public final class ExchangeLog implements AutoCloseable {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int BUFFER_SIZE = 1 << 18;
     private static final int MAX_QUEUED_BYTES = 256 << 20;
     private static final int EXCHANGE_OVERHEAD_BYTES = 128;

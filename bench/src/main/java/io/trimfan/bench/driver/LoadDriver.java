@@ -7,6 +7,7 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Status;
 import io.netty.channel.EventLoopGroup;
 import io.trimfan.bench.generator.Dataset;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
@@ -32,6 +34,8 @@ import java.util.random.RandomGenerator;
 final class LoadDriver implements AutoCloseable {
     private static final int MIN_CONNECTIONS_PER_ROOT = 4;
     private static final double CONNECT_TIMEOUT_SECONDS = 30;
+    // Enough to tell one stall from an overload.
+    private static final double MIN_TRIAL_SECONDS = 2;
     // A late response is incomplete, but its scores are still checked if it arrives within this time.
     private static final Duration LATE_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -44,6 +48,7 @@ final class LoadDriver implements AutoCloseable {
     private final List<RootConnection> connections;
     private final ExchangeLog log;
     private final Semaphore endedCalls = new Semaphore(0);
+    private final AtomicLong incompleteCount = new AtomicLong();
     private int openCallCount;
 
     LoadDriver(
@@ -76,25 +81,39 @@ final class LoadDriver implements AutoCloseable {
         });
     }
 
-    /** Sends Poisson arrivals, whether or not responses return. The warm-up ends at {@code origin}. */
-    void sendTraffic(double origin) {
+    /**
+     * Sends Poisson arrivals, whether or not responses return. The warm-up ends at {@code origin}.
+     *
+     * @return the seconds of traffic after the warm-up, which are fewer than planned if the trial ended early
+     */
+    double sendTraffic(double origin) {
         Traffic traffic = plan.workload().traffic();
         sendPhase(origin, -traffic.warmupSeconds(), 0, traffic.phases().getFirst());
         double start = 0;
         for (Traffic.Phase phase : traffic.phases()) {
-            sendPhase(origin, start, start + phase.durationSeconds(), phase);
-            start += phase.durationSeconds();
+            double end = start + phase.durationSeconds();
+            start = sendPhase(origin, start, end, phase);
+            if (start < end) {
+                return start;
+            }
         }
+        return traffic.getDurationSeconds();
     }
 
-    private void sendPhase(double origin, double start, double end, Traffic.Phase phase) {
+    /** Returns when the phase ended. */
+    @CanIgnoreReturnValue
+    private double sendPhase(double origin, double start, double end, Traffic.Phase phase) {
         double meanGap = plan.driverCount() / phase.requestsPerSecond();
         double scheduledAt = start + meanGap * random.nextExponential();
         while (scheduledAt < end) {
+            if (scheduledAt >= MIN_TRIAL_SECONDS && incompleteCount.get() > plan.maxIncompleteCount()) {
+                return scheduledAt;
+            }
             BenchClock.sleepUntil(origin + scheduledAt);
             sendRequest(origin, scheduledAt);
             scheduledAt += meanGap * random.nextExponential();
         }
+        return end;
     }
 
     void sendRequest(double origin, double scheduledAt) {
@@ -109,6 +128,10 @@ final class LoadDriver implements AutoCloseable {
         BiConsumer<Status.Code, ResponseDigest> listener = (status, digest) -> {
             double latency = BenchClock.getSeconds() - origin - scheduledAt;
             log.addExchange(new Exchange(number, scheduledAt, sendDelay, latency, status, digest));
+            boolean isLate = latency * 1000 > plan.workload().traffic().deadlineMillis();
+            if (scheduledAt >= 0 && (status != Status.Code.OK || isLate || digest.hasMissingPartition())) {
+                incompleteCount.incrementAndGet();
+            }
             endedCalls.release();
         };
         // The driver is starved of CPU. The request already counts as late, and sending it would prolong the backlog.

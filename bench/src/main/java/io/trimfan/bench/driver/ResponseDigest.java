@@ -17,9 +17,10 @@ import java.util.zip.CRC32C;
  *
  * @param strippedResponse a serialized {@link ScoreResponse} without scores
  * @param checksums one per result, in order
+ * @param hasMissingPartition for the driver, which does not parse {@code strippedResponse}
  */
-public record ResponseDigest(ByteString strippedResponse, List<ScoreChecksum> checksums) {
-    public static final ResponseDigest EMPTY = new ResponseDigest(ByteString.EMPTY, List.of());
+public record ResponseDigest(ByteString strippedResponse, List<ScoreChecksum> checksums, boolean hasMissingPartition) {
+    public static final ResponseDigest EMPTY = new ResponseDigest(ByteString.EMPTY, List.of(), false);
 
     /** The count and CRC32C of little-endian float32 scores. */
     public record ScoreChecksum(int scoreCount, int crc) {
@@ -36,18 +37,21 @@ public record ResponseDigest(ByteString strippedResponse, List<ScoreChecksum> ch
         CodedOutputStream output = CodedOutputStream.newInstance(stripped);
         List<ScoreChecksum> checksums = new ArrayList<>();
         CodedInputStream input = CodedInputStream.newInstance(bytes, 0, length);
+        boolean hasMissingPartition = false;
         while (!input.isAtEnd()) {
             int fieldStart = input.getTotalBytesRead();
             int tag = input.readTag();
             if (WireFormat.getTagFieldNumber(tag) == ScoreResponse.RESULTS_FIELD_NUMBER) {
                 checksums.add(stripResult(bytes, input, output));
             } else {
+                hasMissingPartition |=
+                        WireFormat.getTagFieldNumber(tag) == ScoreResponse.MISSING_PARTITIONS_FIELD_NUMBER;
                 input.skipField(tag);
                 output.writeRawBytes(bytes, fieldStart, input.getTotalBytesRead() - fieldStart);
             }
         }
         output.flush();
-        return new ResponseDigest(stripped.toByteString(), checksums);
+        return new ResponseDigest(stripped.toByteString(), checksums, hasMissingPartition);
     }
 
     private static ScoreChecksum stripResult(byte[] bytes, CodedInputStream input, CodedOutputStream output)

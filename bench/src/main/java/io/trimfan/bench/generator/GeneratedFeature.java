@@ -55,12 +55,15 @@ public final class GeneratedFeature {
     }
 
     public boolean isNull(long rowSeed) {
-        return nullThreshold > 0 && getNullBit(rowSeed) == 1;
+        return nullThreshold > 0 && toNullBit(getBits(rowSeed, NULL_INDEX)) == 1;
     }
 
-    /** Returns 1 if the value is null and otherwise 0, without a branch. */
-    public long getNullBit(long rowSeed) {
-        return ((getBits(rowSeed, NULL_INDEX) >>> 1) - nullThreshold) >>> (Long.SIZE - 1);
+    /** Sets {@code nullBits[row]} to 1 if the value of {@code rowSeeds[row]} is null, and otherwise to 0. */
+    public void fillNullBits(long[] rowSeeds, long[] nullBits) {
+        fillBits(rowSeeds, NULL_INDEX, nullBits);
+        for (int row = 0; row < rowSeeds.length; row++) {
+            nullBits[row] = toNullBit(nullBits[row]);
+        }
     }
 
     /** Returns the number of elements of a non-null value. */
@@ -76,15 +79,12 @@ public final class GeneratedFeature {
     /** Returns an element of a bool or integer feature. */
     public long getLong(long rowSeed, int elementIndex) {
         long bits = getBits(rowSeed, elementIndex);
-        ValueType type = definition.type();
-        return type == ValueType.BOOL ? bits & 1 : bits >> (Long.SIZE - Byte.SIZE * type.getByteWidth());
+        return definition.type() == ValueType.BOOL ? bits & 1 : bits >> getUnusedBitCount();
     }
 
     /** Returns an element of a floating-point feature, exactly representable in its type. */
     public double getDouble(long rowSeed, int elementIndex) {
-        // Random mantissa bits give [2, 4), without an integer conversion.
-        double value =
-                Double.longBitsToDouble(Double.doubleToRawLongBits(2) | (getBits(rowSeed, elementIndex) >>> 12)) - 3;
+        double value = toDouble(getBits(rowSeed, elementIndex));
         ValueType type = definition.type();
         if (type == ValueType.FLOAT64) {
             return value;
@@ -97,6 +97,51 @@ public final class GeneratedFeature {
         return definition.type().isFloatingPoint()
                 ? (float) getDouble(rowSeed, elementIndex)
                 : (float) getLong(rowSeed, elementIndex);
+    }
+
+    /**
+     * Sets {@code values[row]} to {@link #getFloat} of {@code rowSeeds[row]}, and overwrites {@code scratch}. Each loop
+     * is free of branches, so that the JIT can vectorize it.
+     */
+    public void fillFloats(long[] rowSeeds, int elementIndex, long[] scratch, float[] values) {
+        fillBits(rowSeeds, elementIndex, scratch);
+        int rowCount = rowSeeds.length;
+        ValueType type = definition.type();
+        if (type.isFloatingPoint()) {
+            for (int row = 0; row < rowCount; row++) {
+                values[row] = (float) toDouble(scratch[row]);
+            }
+        } else {
+            int shift = type == ValueType.BOOL ? 0 : getUnusedBitCount();
+            long mask = type == ValueType.BOOL ? 1 : -1;
+            for (int row = 0; row < rowCount; row++) {
+                values[row] = (float) ((scratch[row] >> shift) & mask);
+            }
+        }
+        if (type == ValueType.FLOAT16) {
+            for (int row = 0; row < rowCount; row++) {
+                values[row] = Float.float16ToFloat(Float.floatToFloat16(values[row]));
+            }
+        }
+    }
+
+    private long toNullBit(long bits) {
+        return ((bits >>> 1) - nullThreshold) >>> (Long.SIZE - 1);
+    }
+
+    // Random mantissa bits give [2, 4), without an integer conversion.
+    private static double toDouble(long bits) {
+        return Double.longBitsToDouble(Double.doubleToRawLongBits(2) | (bits >>> 12)) - 3;
+    }
+
+    private int getUnusedBitCount() {
+        return Long.SIZE - Byte.SIZE * definition.type().getByteWidth();
+    }
+
+    private void fillBits(long[] rowSeeds, int index, long[] bits) {
+        for (int row = 0; row < rowSeeds.length; row++) {
+            bits[row] = getBits(rowSeeds[row], index);
+        }
     }
 
     private long getBits(long rowSeed, int index) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.Maps;
 import io.trimfan.bench.history.BenchClock;
+import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.monitor.Measurements.LeafInterval;
 import io.trimfan.launcher.NodeRole;
 import java.net.http.HttpClient;
@@ -36,6 +37,7 @@ public final class ClusterMonitor {
     private final Map<String, Double> cpuSecondsByRole = new TreeMap<>();
     private final List<LeafInterval> leafIntervals = new ArrayList<>();
     private final Map<Integer, Double> sentBytesBySecond = new TreeMap<>();
+    private final Map<Integer, Double> responseCountBySecond = new TreeMap<>();
 
     private volatile double origin;
 
@@ -51,12 +53,11 @@ public final class ClusterMonitor {
         scrapeAllNodes();
     }
 
-    /** Samples in the background for {@code durationSeconds} from {@code warmupEnd}. */
-    public CompletableFuture<?> startSampling(double warmupEnd, double durationSeconds) {
-        origin = warmupEnd;
+    /** Samples in the background from the end of the warm-up until the trial ends. */
+    public CompletableFuture<?> startSampling(TrialClock clock) {
+        origin = clock.getOrigin();
         List<CompletableFuture<?>> tasks = new ArrayList<>();
-        tasks.add(
-                startSchedule(PROCESS_PERIOD_SECONDS, PROCESS_PERIOD_SECONDS, durationSeconds, this::sampleProcesses));
+        tasks.add(startSchedule(PROCESS_PERIOD_SECONDS, PROCESS_PERIOD_SECONDS, clock, this::sampleProcesses));
         scrapers.keySet().stream()
                 .collect(partitioningBy(endpoint -> endpoint.partition() == null))
                 .forEach((isRoot, endpoints) -> {
@@ -65,7 +66,7 @@ public final class ClusterMonitor {
                     for (int index = 0; index < endpoints.size(); index++) {
                         MetricsEndpoint endpoint = endpoints.get(index);
                         double offset = period * (index + 1) / endpoints.size();
-                        tasks.add(startSchedule(offset, period, durationSeconds, () -> scrapeNode(endpoint)));
+                        tasks.add(startSchedule(offset, period, clock, () -> scrapeNode(endpoint)));
                     }
                 });
         return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
@@ -84,17 +85,17 @@ public final class ClusterMonitor {
                 leafIntervals,
                 interruptedLeaves,
                 sentBytesBySecond,
+                responseCountBySecond,
                 processSampler.getSamples());
     }
 
-    private CompletableFuture<?> startSchedule(double offset, double period, double duration, Runnable task) {
+    private CompletableFuture<?> startSchedule(double offset, double period, TrialClock clock, Runnable task) {
         return startTask(() -> {
             BenchClock.sleepUntil(origin - START_LEAD_SECONDS);
             task.run();
             for (double second = offset;
-                    second < duration && BenchClock.getSeconds() < origin + duration;
+                    second < clock.getDurationSeconds() && clock.isRunning() && clock.waitForSecond(second);
                     second += period) {
-                BenchClock.sleepUntil(origin + second);
                 task.run();
             }
         });
@@ -146,12 +147,16 @@ public final class ClusterMonitor {
         increase.bySeries().forEach((series, value) -> counters.merge(series, value, Double::sum));
         NodeRole role = partition == null ? NodeRole.ROOT : NodeRole.LEAF;
         cpuSecondsByRole.merge(role.toString(), increase.getValue(CounterScraper.CPU_NANOS) / 1e9, Double::sum);
-        double sentBytesPerSecond =
-                increase.getValue("trimfan_root_sent_bytes_total") / (increase.end() - increase.start());
+        addRate(increase, "trimfan_root_sent_bytes_total", sentBytesBySecond);
+        addRate(increase, "trimfan_root_responses_total", responseCountBySecond);
+    }
+
+    private void addRate(CounterScraper.Increase increase, String series, Map<Integer, Double> rateBySecond) {
+        double rate = increase.getValue(series) / (increase.end() - increase.start());
         for (long second = Math.round(increase.start() - origin);
                 second < Math.round(increase.end() - origin);
                 second++) {
-            sentBytesBySecond.merge((int) second, sentBytesPerSecond, Double::sum);
+            rateBySecond.merge((int) second, rate, Double::sum);
         }
     }
 }

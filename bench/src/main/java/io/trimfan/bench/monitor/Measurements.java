@@ -1,5 +1,6 @@
 package io.trimfan.bench.monitor;
 
+import io.trimfan.bench.history.BenchClock;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +20,7 @@ public record Measurements(
         List<LeafInterval> leafIntervals,
         Set<String> interruptedLeaves,
         Map<Integer, Double> sentBytesBySecond,
+        Map<Integer, Double> responseCountBySecond,
         List<ResourceSample> resources) {
 
     /** The increase of one leaf's counters between two scrapes. */

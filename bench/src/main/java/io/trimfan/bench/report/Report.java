@@ -5,12 +5,15 @@ import io.trimfan.bench.monitor.Measurements.ResourceSample;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a benchmark. docs/benchmarks.md defines every field. Counts of wrong answers include the warm-up; all
  * other figures leave it out.
  *
  * @param violations one sentence per broken promise
+ * @param oneExchangeFraction null if the roots counted no reply
+ * @param storeRowsPerCandidate null if the roots do not count the rows that they read
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Report(
@@ -37,6 +40,8 @@ public record Report(
         Latency refusalLatencyMs,
         Latency sendDelayMs,
         ByteCounts bytes,
+        @Nullable Double oneExchangeFraction,
+        @Nullable Double storeRowsPerCandidate,
         Map<String, Double> cpuMsPerRequest,
         Map<String, Long> failureStatuses,
         Map<String, Long> missingReasons,
@@ -72,6 +77,7 @@ public record Report(
             long unionPerRequest,
             long requiredPerRequest,
             long sentPerRequest,
+            long worstSecondSentPerRequest,
             double worstLeafRatio,
             int steadyLeafCount) {}
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Computes a trial's figures, and decides whether it kept the promises. */
 public final class ReportBuilder {
@@ -56,8 +57,9 @@ public final class ReportBuilder {
         violations.addAll(observation.errors());
         double floorCompleteFraction = checkCompleteness();
         double rollbackSeconds = checkRollbacks();
-        Report.ByteCounts bytes = checkLeaves(trimming);
         List<Report.Second> timeline = buildTimeline();
+        Report.ByteCounts bytes = checkLeaves(trimming);
+        Map<String, Long> rootCounters = RootFigures.extractCounters(measurements);
         return new Report(
                 trial.workload().name(),
                 observation.featureStore(),
@@ -86,11 +88,13 @@ public final class ReportBuilder {
                         .mapToDouble(Outcome::latencyMillis)),
                 Report.Latency.of(outcomes.stream().mapToDouble(Outcome::sendDelayMillis)),
                 bytes,
+                RootFigures.computeOneExchangeFraction(rootCounters),
+                computeStoreRowsPerCandidate(rootCounters),
                 computeCpuMillis(),
                 tally.failureStatuses(),
                 tally.missingReasons(),
                 tally.unscoredReasons(),
-                RootFigures.extractCounters(measurements),
+                rootCounters,
                 RootFigures.extractStages(measurements),
                 listMarkers(),
                 timeline,
@@ -155,8 +159,26 @@ public final class ReportBuilder {
                 averageOverResponses(Outcome::unionBytes),
                 averageOverResponses(Outcome::requiredBytes),
                 Math.round(divideByResponseCount(measurements.getCounter(ClusterMonitor.LEAF_RECEIVED_BYTES))),
+                computeWorstSecondBytes(),
                 worst.getValue(),
                 ratioByLeaf.size());
+    }
+
+    private @Nullable Double computeStoreRowsPerCandidate(Map<String, Long> rootCounters) {
+        Long rowCount = rootCounters.get("fetch_rows");
+        Traffic.CountRange range = trial.workload().traffic().candidatesPerRequest();
+        double meanCandidateCount = (range.min() + range.max()) / 2.0;
+        return rowCount == null ? null : divideByResponseCount(rowCount / meanCandidateCount);
+    }
+
+    /** Both terms are the roots' own, from the same scrapes, because a scrape is not aligned with a second. */
+    private long computeWorstSecondBytes() {
+        return Math.round(measurements.responseCountBySecond().entrySet().stream()
+                .filter(count -> count.getValue() >= 1)
+                .mapToDouble(
+                        count -> measurements.sentBytesBySecond().getOrDefault(count.getKey(), 0.0) / count.getValue())
+                .max()
+                .orElse(0));
     }
 
     private Map<String, Double> computeCpuMillis() {

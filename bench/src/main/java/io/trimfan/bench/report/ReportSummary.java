@@ -54,13 +54,22 @@ public final class ReportSummary {
         lines.put(
                 "bytes/request",
                 formatText(
-                        "%s sent, %s required, %s untrimmed; %s",
+                        "%s sent (%s in the worst second), %s required, %s untrimmed; %s",
                         formatBytes(bytes.sentPerRequest()),
+                        formatBytes(bytes.worstSecondSentPerRequest()),
                         formatBytes(bytes.requiredPerRequest()),
                         formatBytes(bytes.unionPerRequest()),
                         bytes.steadyLeafCount() == 0
                                 ? "no leaf had a steady state with 1 kB per request"
                                 : formatText("worst leaf %.3fx", bytes.worstLeafRatio())));
+        if (report.oneExchangeFraction() != null) {
+            lines.put(
+                    "exchanges",
+                    formatText("%.2f%% of the leaves' replies took one", report.oneExchangeFraction() * 100));
+        }
+        if (report.storeRowsPerCandidate() != null) {
+            lines.put("store", formatText("%.4f rows read per candidate", report.storeRowsPerCandidate()));
+        }
         lines.put(
                 "CPU/request",
                 report.cpuMsPerRequest().entrySet().stream()

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Extracts the roots' counters and stage timings from their Prometheus series. */
 final class RootFigures {
@@ -25,6 +26,12 @@ final class RootFigures {
             }
         });
         return counters;
+    }
+
+    /** Returns the share of the leaves' replies that needed no second exchange, or null if none was counted. */
+    static @Nullable Double computeOneExchangeFraction(Map<String, Long> counters) {
+        long replyCount = counters.getOrDefault("replies", 0L);
+        return replyCount == 0 ? null : 1 - (double) counters.getOrDefault("repaired_replies", 0L) / replyCount;
     }
 
     static long countSignatureRejections(Measurements measurements) {

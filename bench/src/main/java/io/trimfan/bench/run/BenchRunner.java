@@ -19,12 +19,11 @@ public final class BenchRunner {
     private BenchRunner() {}
 
     public static Report runWorkload(Workload workload, RunOptions options) {
-        return runTrials(workload, options, trials -> trials.apply(workload));
+        return runTrials(workload, options, trials -> trials.runTrial(workload, Long.MAX_VALUE));
     }
 
     /** Gives {@code experiment} a function that runs any schedule of {@code workload} on one prepared cluster. */
-    public static <T> T runTrials(
-            Workload workload, RunOptions options, Function<Function<Workload, Report>, T> experiment) {
+    public static <T> T runTrials(Workload workload, RunOptions options, Function<Trials, T> experiment) {
         Consumer<String> progress = options.progressListener();
         progress.accept("Starting the cluster: roots=%d, leaves=%d"
                 .formatted(workload.rootCount(), workload.partitionCount() * workload.replicaCount()));
@@ -43,7 +42,8 @@ public final class BenchRunner {
                             workload.models().size()));
             coordinator.prepareCluster();
             injector.beginRun();
-            T result = experiment.apply(schedule -> runner.join().runTrial(schedule, coordinator, options.trimming()));
+            T result = experiment.apply((schedule, maxIncompleteCount) ->
+                    runner.join().runTrial(schedule, maxIncompleteCount, coordinator, options.trimming()));
             if (options.keepRunning()) {
                 injector.getCluster().detach();
             }

@@ -13,6 +13,7 @@ import io.trimfan.bench.history.BenchClock;
 import io.trimfan.bench.history.History;
 import io.trimfan.bench.history.Interval;
 import io.trimfan.bench.history.Trial;
+import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.monitor.ClusterMonitor;
 import io.trimfan.bench.monitor.LocalProcess;
 import io.trimfan.bench.monitor.Measurements;
@@ -37,7 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.DoubleConsumer;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,9 +109,10 @@ public final class Coordinator implements AutoCloseable {
     /**
      * Runs one trial.
      *
-     * @param trafficSender takes the time at which the warm-up ends, and returns after the last response
+     * @param trafficSender takes the time at which the warm-up ends, and after the last response returns the seconds
+     *     of traffic since then
      */
-    Observation runTrial(DrivePlan plan, long driverPid, DoubleConsumer trafficSender) {
+    Observation runTrial(DrivePlan plan, long driverPid, DoubleUnaryOperator trafficSender) {
         Workload workload = plan.workload();
         if (injector == null && workload.events().stream().anyMatch(Event.Fault.class::isInstance)) {
             throw invalidArgument("workload '%s' has fault events, which only 'bench run' can inject", workload.name());
@@ -124,11 +126,15 @@ public final class Coordinator implements AutoCloseable {
         double origin = BenchClock.getSeconds()
                 + START_DELAY_SECONDS
                 + workload.traffic().warmupSeconds();
-        var sampling = monitor.startSampling(origin, workload.traffic().getDurationSeconds());
+        TrialClock clock = new TrialClock(origin, workload.traffic().getDurationSeconds());
+        var sampling = monitor.startSampling(clock);
         var updates =
-                CompletableFuture.runAsync(() -> featureWriter.runUpdates(plan, generator, origin), THREAD_PER_TASK);
-        var events = CompletableFuture.supplyAsync(() -> eventRunner.runEvents(workload, origin), THREAD_PER_TASK);
-        trafficSender.accept(origin);
+                CompletableFuture.runAsync(() -> featureWriter.runUpdates(plan, generator, clock), THREAD_PER_TASK);
+        var events = CompletableFuture.supplyAsync(() -> eventRunner.runEvents(workload, clock), THREAD_PER_TASK);
+        double seconds = trafficSender.applyAsDouble(origin);
+        if (seconds < clock.getDurationSeconds()) {
+            clock.endEarly();
+        }
         sampling.join();
         Measurements measurements = monitor.finishSampling();
         updates.join();
@@ -141,8 +147,9 @@ public final class Coordinator implements AutoCloseable {
             faults = toIntervals(injector.getFaults());
             outages = toIntervals(injector.getOutages());
         }
+        Workload actual = workload.withSchedule(workload.traffic().truncate(seconds), workload.events());
         return new Observation(
-                new Trial(workload, origin, getHistory(), faults, outages), describeStore(), measurements, errors);
+                new Trial(actual, origin, getHistory(), faults, outages), describeStore(), measurements, errors);
     }
 
     private ClusterMonitor createMonitor(long driverPid) {

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
-import io.trimfan.bench.history.BenchClock;
+import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Workload;
 import java.util.HashMap;
@@ -30,14 +30,13 @@ final class EventRunner {
     }
 
     /** Runs the events that fall within the traffic, and returns a message for each that failed. */
-    List<String> runEvents(Workload workload, double origin) {
-        double duration = workload.traffic().getDurationSeconds();
-        BooleanSupplier mayRetry = () -> BenchClock.getSeconds() < origin + duration;
+    List<String> runEvents(Workload workload, TrialClock clock) {
+        BooleanSupplier mayRetry = clock::isRunning;
         PeekingIterator<Event> events =
                 Iterators.peekingIterator(workload.events().iterator());
-        while (events.hasNext() && events.peek().atSeconds() <= duration) {
+        while (events.hasNext() && clock.waitForSecond(events.peek().atSeconds())) {
             Event event = events.next();
-            BenchClock.sleepUntil(origin + event.atSeconds());
+
             switch (event) {
                 case Event.Rollout rollout ->
                     startRollout(

@@ -13,6 +13,7 @@ import io.trimfan.bench.generator.RowPacker;
 import io.trimfan.bench.generator.Seeds;
 import io.trimfan.bench.history.BenchClock;
 import io.trimfan.bench.history.RowWrite;
+import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.workload.Traffic;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Scope;
@@ -93,7 +94,7 @@ final class FeatureWriter {
     }
 
     /** Rewrites candidates, drawn by popularity, throughout the traffic of {@code plan}. */
-    void runUpdates(DrivePlan plan, RequestGenerator generator, double origin) {
+    void runUpdates(DrivePlan plan, RequestGenerator generator, TrialClock clock) {
         Traffic traffic = plan.workload().traffic();
         List<GeneratedFeature> features = dataset.getFeatures(Scope.CANDIDATE);
         if (features.isEmpty()) {
@@ -112,7 +113,9 @@ final class FeatureWriter {
                     .toArray();
             dueCount -= ids.length;
             if (ids.length > 0) {
-                BenchClock.sleepUntil(origin + second);
+                if (!clock.waitForSecond(second)) {
+                    return;
+                }
                 updateRows(ids, packer);
             }
         }

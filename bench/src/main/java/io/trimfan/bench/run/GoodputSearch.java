@@ -10,7 +10,6 @@ import io.trimfan.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Finds the highest rate at which 99.9% of responses are complete inside the deadline. Short probes bracket and bisect
@@ -19,10 +18,11 @@ import java.util.function.Function;
 public final class GoodputSearch {
     public static final int CONFIRMATION_REQUEST_COUNT = 60_000;
 
-    private static final double GROWTH_FACTOR = 1.6;
-    private static final double RESOLUTION = 1.04;
+    private static final double GROWTH_FACTOR = 2;
+    // Four bisections of a factor of 2.
+    private static final double RESOLUTION = 1.045;
     private static final double MIN_RATE = 1;
-    private static final double PROBE_SECONDS = 8;
+    private static final double PROBE_SECONDS = 6;
     private static final double REWARM_SECONDS = 2;
     // One stall fails a short probe at a rate that a long run would pass, so such a probe is repeated once.
     private static final double MARGINAL_COMPLETE_FRACTION = 0.97;
@@ -43,16 +43,13 @@ public final class GoodputSearch {
 
     private final Workload workload;
     private final int confirmationRequestCount;
-    private final Function<Workload, Report> trials;
+    private final Trials trials;
     private final Consumer<String> progressListener;
     private final List<Step> steps = new ArrayList<>();
 
     /** Every trial has the workload's feature updates and rollouts, the latter scaled to its duration. */
     public GoodputSearch(
-            Workload workload,
-            int confirmationRequestCount,
-            Function<Workload, Report> trials,
-            Consumer<String> progressListener) {
+            Workload workload, int confirmationRequestCount, Trials trials, Consumer<String> progressListener) {
         this.workload = selectRepeatableEvents(workload);
         this.confirmationRequestCount = confirmationRequestCount;
         this.trials = trials;
@@ -105,8 +102,7 @@ public final class GoodputSearch {
     }
 
     private Result confirmRate(double initialRate) {
-        // Five standard deviations above the count, so that Poisson arrivals reach it.
-        double expectedCount = confirmationRequestCount + 5 * Math.sqrt(confirmationRequestCount);
+        double expectedCount = addPoissonMargin(confirmationRequestCount);
         double rate = initialRate;
         for (int failureCount = 1; ; failureCount++) {
             // At least one lifetime of a cached row, so that the store's steady load is included.
@@ -117,9 +113,9 @@ public final class GoodputSearch {
             if (isComplete(report) && report.requestCount() >= confirmationRequestCount) {
                 return new Result(Math.floor(rate * 10) / 10, steps, report);
             }
-            // A near miss takes one step down. Otherwise the steps grow, which bounds the duration of the search.
-            rate /= Math.pow(
-                    RESOLUTION, report.completeFraction() >= MARGINAL_COMPLETE_FRACTION ? 1 : failureCount + 1);
+            // The steps grow, which bounds the duration of the search, but slowly after a near miss.
+            boolean isNearMiss = report.completeFraction() >= MARGINAL_COMPLETE_FRACTION;
+            rate /= Math.pow(RESOLUTION, isNearMiss ? Math.ceilDiv(failureCount, 2) : failureCount + 1);
         }
     }
 
@@ -128,8 +124,11 @@ public final class GoodputSearch {
         double warmupSeconds = steps.isEmpty() ? traffic.warmupSeconds() : REWARM_SECONDS;
         List<Event> events = workload.scaleTime(seconds / Math.max(traffic.getDurationSeconds(), 1))
                 .events();
-        Report report = trials.apply(workload.withSchedule(
-                traffic.withPhases(warmupSeconds, List.of(new Traffic.Phase(seconds, rate, false))), events));
+        Workload schedule = workload.withSchedule(
+                traffic.withPhases(warmupSeconds, List.of(new Traffic.Phase(seconds, rate, false))), events);
+        // With more incomplete requests than this, the rest of the trial could not change what the search does next.
+        double tolerance = 1 - (confirmation ? ReportBuilder.COMPLETENESS_FLOOR : MARGINAL_COMPLETE_FRACTION);
+        Report report = trials.runTrial(schedule, (long) (addPoissonMargin(rate * seconds) * tolerance));
         steps.add(new Step(
                 confirmation,
                 rate,
@@ -143,6 +142,11 @@ public final class GoodputSearch {
                         report.completeFraction() * 100,
                         report.latencyMs().p99()));
         return report;
+    }
+
+    /** Adds five standard deviations, by which a count of Poisson arrivals does not differ from its mean. */
+    private static double addPoissonMargin(double count) {
+        return count + 5 * Math.sqrt(count);
     }
 
     private static boolean isComplete(Report report) {

@@ -1,5 +1,6 @@
 package io.trimfan.bench.run;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.bench.check.Checker;
 import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.driver.DrivePlan;
@@ -29,8 +30,9 @@ public final class TrialRunner implements AutoCloseable {
     }
 
     /** Runs a trial as the only driver. */
-    public Report runTrial(Workload schedule, Coordinator coordinator, boolean trimming) {
-        DriverResult result = leadTrial(coordinator.planTrial(schedule, 1), coordinator, null);
+    public Report runTrial(Workload schedule, long maxIncompleteCount, Coordinator coordinator, boolean trimming) {
+        DrivePlan plan = coordinator.planTrial(schedule, 1).withMaxIncompleteCount(maxIncompleteCount);
+        DriverResult result = leadTrial(plan, coordinator, null);
         return DriverResult.mergeResults(List.of(result), trimming);
     }
 
@@ -45,10 +47,11 @@ public final class TrialRunner implements AutoCloseable {
             if (group != null) {
                 group.publishOrigin(origin);
             }
-            sendTraffic(plan, origin);
+            double seconds = sendTraffic(plan, origin);
             if (group != null) {
                 group.waitForDrivers();
             }
+            return seconds;
         });
         if (group != null) {
             group.publishTrial(observation.trial());
@@ -64,11 +67,12 @@ public final class TrialRunner implements AutoCloseable {
         return DriverResult.of(plan, trial, checkLog(trial), null);
     }
 
-    private void sendTraffic(DrivePlan plan, double origin) {
+    @CanIgnoreReturnValue
+    private double sendTraffic(DrivePlan plan, double origin) {
         Traffic traffic = plan.workload().traffic();
         progressListener.accept("Sending traffic for %.0f s after a warm-up of %.0f s"
                 .formatted(traffic.getDurationSeconds(), traffic.warmupSeconds()));
-        driver.sendTraffic(origin);
+        return driver.sendTraffic(origin);
     }
 
     private Tally checkLog(Trial trial) {

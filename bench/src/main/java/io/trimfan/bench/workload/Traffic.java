@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The requests and feature updates of a workload. */
@@ -63,6 +64,23 @@ public record Traffic(
     @JsonIgnore
     public double getDurationSeconds() {
         return phases.stream().mapToDouble(Phase::durationSeconds).sum();
+    }
+
+    /** Returns this traffic without what follows {@code seconds} after the warm-up. */
+    public Traffic truncate(double seconds) {
+        if (seconds >= getDurationSeconds()) {
+            return this;
+        }
+        List<Phase> kept = new ArrayList<>();
+        double start = 0;
+        for (Phase phase : phases) {
+            if (start <= seconds) {
+                double duration = Math.min(phase.durationSeconds(), seconds - start);
+                kept.add(new Phase(duration, phase.requestsPerSecond(), phase.overload()));
+            }
+            start += phase.durationSeconds();
+        }
+        return withPhases(warmupSeconds, kept);
     }
 
     public Traffic withPhases(double newWarmupSeconds, List<Phase> newPhases) {

@@ -35,6 +35,22 @@ class GeneratorTest {
     }
 
     @Test
+    void bulkValuesEqualSingleValues() {
+        long[] rowSeeds = dataset.getRowSeeds(Scope.PAIR, 1, 300);
+        long[] bits = new long[rowSeeds.length];
+        float[] values = new float[rowSeeds.length];
+        for (GeneratedFeature feature : new Dataset(TestWorkloads.EVERY_TYPE).getFeatures()) {
+            int element = feature.getDefinition().getElementCount() - 1;
+            feature.fillFloats(rowSeeds, element, bits, values);
+            feature.fillNullBits(rowSeeds, bits);
+            for (int row = 0; row < rowSeeds.length; row++) {
+                assertThat(values[row]).isEqualTo(feature.getFloat(rowSeeds[row], element));
+                assertThat(bits[row]).isEqualTo(feature.isNull(rowSeeds[row]) ? 1 : 0);
+            }
+        }
+    }
+
+    @Test
     void sameWorkloadGivesSameModelsAndRequests() {
         assertThat(new ModelGenerator(dataset).getModel(1, "1").toArtifact())
                 .isEqualTo(new ModelGenerator(new Dataset(TestWorkloads.SMALL))

@@ -16,6 +16,7 @@ import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,30 @@ class ReportBuilderTest {
     private static final double FIFTH_OF_LEAF_BYTES = 1000.0 * TrialFixture.REQUIRED_BYTES;
 
     private final TrialFixture trial = new TrialFixture(WORKLOAD);
+
+    @Test
+    void figuresOfAbsentCountersAreLeftOut() {
+        assertThat(Json.MAPPER.valueToTree(trial.buildReport()).fieldNames())
+                .toIterable()
+                .doesNotContain("one_exchange_fraction", "store_rows_per_candidate");
+    }
+
+    @Test
+    void exchangesStoreReadsAndTheWorstSecondComeFromTheRoots() {
+        trial.counters.put("trimfan_root_replies_total", 400.0);
+        trial.counters.put("trimfan_root_repaired_replies_total", 100.0);
+        trial.counters.put("trimfan_root_fetch_rows_total", 10_000 * 90.0);
+        trial.sentBytesBySecond.putAll(Map.of(0, 9000.0, 1, 5000.0, 2, 70.0));
+        trial.responseCountBySecond.putAll(Map.of(0, 90.0, 1, 10.0, 2, 0.0));
+        Report report = trial.buildReport();
+        assertThat(report.oneExchangeFraction()).isEqualTo(0.75);
+        assertThat(report.storeRowsPerCandidate()).isEqualTo(0.1);
+        assertThat(report.bytes().worstSecondSentPerRequest()).isEqualTo(500);
+        assertThat(ReportSummary.formatReport(report))
+                .contains(
+                        "75.00% of the leaves' replies",
+                        "0.1000 rows read per candidate", "0.5 kB in the worst second");
+    }
 
     @Test
     void flawlessTrialPassesWithTheDocumentedKeys() {

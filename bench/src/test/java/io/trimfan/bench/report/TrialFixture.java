@@ -10,6 +10,7 @@ import io.trimfan.bench.monitor.Measurements;
 import io.trimfan.bench.monitor.Measurements.LeafInterval;
 import io.trimfan.bench.workload.Workload;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,9 @@ public final class TrialFixture {
     final List<RolloutStep> steps = new ArrayList<>();
     final List<Interval> faults = new ArrayList<>();
     final List<Interval> outages = new ArrayList<>();
+    final Map<String, Double> counters = new HashMap<>();
+    final Map<Integer, Double> sentBytesBySecond = new HashMap<>();
+    final Map<Integer, Double> responseCountBySecond = new HashMap<>();
     private final Workload workload;
 
     public TrialFixture(Workload workload) {
@@ -54,8 +58,8 @@ public final class TrialFixture {
 
     public Report buildReport() {
         Trial trial = new Trial(workload, 0, new History(List.of(), List.of(), steps, 1), faults, outages);
-        Measurements measurements =
-                new Measurements(0, Map.of(), Map.of(), leafIntervals, Set.of(), Map.of(), List.of());
+        Measurements measurements = new Measurements(
+                0, counters, Map.of(), leafIntervals, Set.of(), sentBytesBySecond, responseCountBySecond, List.of());
         return ReportBuilder.buildReport(new Observation(trial, "SQLite", measurements, List.of()), tally, true);
     }
 }

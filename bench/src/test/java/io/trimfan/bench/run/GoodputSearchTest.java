@@ -8,6 +8,8 @@ import io.trimfan.bench.check.Violation;
 import io.trimfan.bench.report.TrialFixture;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.core.Json;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,11 +55,26 @@ class GoodputSearchTest {
         assertThat(result.report().passed()).isFalse();
     }
 
+    @Test
+    void trialEndsEarlyOnlyOnceItCannotPass() {
+        List<Double> tolerances = new ArrayList<>();
+        Trials trials = (schedule, maxIncompleteCount) -> {
+            tolerances.add(
+                    maxIncompleteCount / (getRate(schedule) * schedule.traffic().getDurationSeconds()));
+            TrialFixture trial = new TrialFixture(schedule);
+            trial.setOutcomes(0, getRate(schedule) > 1000 ? 4 : 0, Outcome.Kind.LATE);
+            return trial.buildReport();
+        };
+        new GoodputSearch(TestWorkloads.SMALL, 60_000, trials, _ -> {}).findGoodput();
+        assertThat(tolerances.removeLast()).isBetween(0.001, 0.0011);
+        assertThat(tolerances).isNotEmpty().allMatch(tolerance -> tolerance >= 0.03 && tolerance < 0.05);
+    }
+
     private static GoodputSearch.Result runSearch(BiConsumer<Workload, TrialFixture> cluster) {
         return new GoodputSearch(
                         TestWorkloads.SMALL,
                         REQUEST_COUNT,
-                        schedule -> {
+                        (schedule, _) -> {
                             TrialFixture trial = new TrialFixture(schedule);
                             cluster.accept(schedule, trial);
                             return trial.buildReport();

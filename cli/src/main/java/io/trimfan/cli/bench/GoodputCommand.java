@@ -2,19 +2,18 @@ package io.trimfan.cli.bench;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.bench.report.Report;
 import io.trimfan.bench.report.ReportSummary;
 import io.trimfan.bench.run.BenchRunner;
 import io.trimfan.bench.run.GoodputSearch;
 import io.trimfan.bench.run.PreparedCluster;
 import io.trimfan.bench.run.TrialRunner;
+import io.trimfan.bench.run.Trials;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.cli.ClusterOption;
 import io.trimfan.cli.OutputOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -84,11 +83,13 @@ final class GoodputCommand implements Callable<Integer> {
         try (PreparedCluster cluster = PreparedCluster.open(existingCluster.readClusterFile(), workload, stateFile);
                 TrialRunner runner = new TrialRunner(workload, reports::printProgress)) {
             return findGoodput(
-                    workload, trial -> runner.runTrial(trial, cluster.getCoordinator(), localCluster.isTrimming()));
+                    workload,
+                    (trial, maxIncompleteCount) -> runner.runTrial(
+                            trial, maxIncompleteCount, cluster.getCoordinator(), localCluster.isTrimming()));
         }
     }
 
-    private GoodputSearch.Result findGoodput(Workload workload, Function<Workload, Report> trials) {
+    private GoodputSearch.Result findGoodput(Workload workload, Trials trials) {
         return new GoodputSearch(workload, confirmationRequestCount, trials, reports::printProgress).findGoodput();
     }
 }
