@@ -9,7 +9,6 @@ import java.util.Locale;
  * What a process knows about one shard of a Valkey or Redis store. A standalone server is one shard with every slot.
  *
  * @param replicas those that the cluster has not declared failed; none for a standalone server
- * @param migratingSlots those of {@code slots} that are moving to another shard, as of a recent poll
  * @param anchorSlot the slot of the shard's own keys
  * @param runId identifies one run of the primary; empty if it did not answer
  * @param generation changes whenever the shard's rows may have changed other than by a write: after a restart, a
@@ -21,7 +20,6 @@ public record ShardState(
         HostAndPort primary,
         List<HostAndPort> replicas,
         BitSet slots,
-        BitSet migratingSlots,
         int anchorSlot,
         Status status,
         String runId,

@@ -1,6 +1,7 @@
 package io.trimfan.store;
 
 import com.google.common.net.HostAndPort;
+import io.lettuce.core.RedisChannelHandler;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.api.async.RedisAsyncCommands;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +73,7 @@ final class ValkeyConnection implements AutoCloseable {
     @Override
     public void close() {
         // Lettuce logs a warning for a second call.
-        if (!closed.getAndSet(true)) {
+        if (!closed.getAndSet(true) && !((RedisChannelHandler<?, ?>) channel).isClosed()) {
             var _ = channel.closeAsync();
         }
     }

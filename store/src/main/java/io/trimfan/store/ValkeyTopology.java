@@ -9,7 +9,6 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.cluster.SlotHash;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -317,25 +316,16 @@ public final class ValkeyTopology implements AutoCloseable {
 
     private static ShardState getShardState(Shard shard) {
         Proof proof = shard.primary.getMonitor().getLatestProof();
-        ClusterView ownView = shard.primary.getMonitor().getView();
         return new ShardState(
                 shard.primary.getAddress(),
                 shard.replicas.stream().map(ValkeyNode::getAddress).toList(),
                 (BitSet) shard.slots.clone(),
-                ownView == null
-                        ? new BitSet()
-                        : (BitSet) ownView.getSelf().migratingSlots().clone(),
                 shard.anchorSlot,
                 proof.status(),
                 proof.getRunId(),
                 proof.generation(),
                 proof.requestNanos(),
                 proof.detail());
-    }
-
-    /** Opens a connection for the caller to close. It never reconnects, and has no timeout on replies. */
-    public CompletableFuture<StatefulRedisConnection<byte[], byte[]>> openConnection(HostAndPort address) {
-        return connector.openConnection(address, Timeouts.WRITE).thenApply(ValkeyConnection::getChannel);
     }
 
     private synchronized boolean isClosed() {
@@ -347,7 +337,8 @@ public final class ValkeyTopology implements AutoCloseable {
         synchronized (this) {
             closed = true;
         }
-        routes.nodes.values().forEach(ValkeyNode::close);
+        routes.nodes.values().forEach(node -> node.getMonitor().close());
         connector.close();
+        routes.nodes.values().forEach(ValkeyNode::close);
     }
 }

@@ -19,10 +19,11 @@ if id ~= ARGV[1] or lostEpoch > 0 then
   replicas = 0
   redis.call('HSET', key, 'epoch', epoch, 'replication_id', ARGV[1], 'replicas', 0)
 
-  local epochs = {epoch}
-  for _, field in ipairs(redis.call('HKEYS', key)) do
-    if tonumber(field) then
-      table.insert(epochs, field)
+  -- A server that NodeGuard keeps closed denies HKEYS.
+  local epochs, fields = {epoch}, redis.call('HGETALL', key)
+  for i = 1, #fields, 2 do
+    if tonumber(fields[i]) then
+      table.insert(epochs, fields[i])
     end
   end
   table.sort(epochs, function(a, b) return tonumber(a) > tonumber(b) end)

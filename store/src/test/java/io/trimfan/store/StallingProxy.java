@@ -17,14 +17,21 @@ final class StallingProxy implements AutoCloseable {
     private final String trigger;
     private final AtomicInteger laterTriggerCount = new AtomicInteger();
     private volatile boolean stalledConnectionClosed;
+    private volatile int serverPort;
 
     StallingProxy(int serverPort, String trigger) throws IOException {
         this.trigger = trigger;
-        Thread.startVirtualThread(() -> acceptConnections(serverPort));
+        this.serverPort = serverPort;
+        Thread.startVirtualThread(this::acceptConnections);
     }
 
     int getPort() {
         return listener.getLocalPort();
+    }
+
+    /** Affects only new connections, as when a Service or a DNS name moves. */
+    void setServerPort(int serverPort) {
+        this.serverPort = serverPort;
     }
 
     boolean hasStalled() {
@@ -40,7 +47,7 @@ final class StallingProxy implements AutoCloseable {
         return laterTriggerCount.get();
     }
 
-    private void acceptConnections(int serverPort) {
+    private void acceptConnections() {
         try {
             while (true) {
                 Socket client = listener.accept();

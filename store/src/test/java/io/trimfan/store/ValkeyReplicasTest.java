@@ -109,7 +109,7 @@ class ValkeyReplicasTest {
 
     @Test
     void replicaIsUsedOnlyOnceItHasReachedTheCheckpoint() throws IOException {
-        stopReplication();
+        primary.stopReplication();
         assertThat(primary.runCommand("DEL trimfan:candidate:" + REPLICATED_IDS[0]))
                 .isEqualTo(":1");
         store.close();
@@ -117,15 +117,15 @@ class ValkeyReplicasTest {
         failPrimaryReads();
         assertThat(fetchFallbackRows(REPLICATED_IDS)).isEmpty();
 
-        resumeReplication();
+        primary.resumeReplication();
         replica.waitUntilReplicated(primary);
         assertThat(fetchFallbackRows(REPLICATED_IDS)).hasSize(REPLICATED_IDS.length - 1);
     }
 
     @Test
     void ownWriteIsNotReadFromReplicaThatLacksIt() throws IOException {
-        disableElections();
-        stopReplication();
+        cluster.disableElections(primary, replica);
+        primary.stopReplication();
         awaitResult(writeFirstRow());
         failPrimaryReads();
 
@@ -176,7 +176,7 @@ class ValkeyReplicasTest {
     @Test
     void writeThatOnlyTheDemotedPrimaryHasIsNotAcknowledged() throws IOException {
         waitUntilReplicaIsElectable();
-        stopReplication();
+        primary.stopReplication();
         CompletableFuture<long[]> write = writeFirstRow();
         await().atMost(ValkeyServer.TIMEOUT).until(() -> fetchFirstRevision() != revisions[(int) REPLICATED_IDS[0]]);
         assertThat(replica.runCommand("CLUSTER FAILOVER TAKEOVER")).isEqualTo("+OK");
@@ -228,21 +228,21 @@ class ValkeyReplicasTest {
     @Test
     void writeWaitsForDisconnectedReplica() throws IOException {
         waitUntilReplicaIsElectable();
-        stopReplication();
+        primary.stopReplication();
         CompletableFuture<long[]> write = writeFirstRow();
 
         await().during(Duration.ofSeconds(3))
                 .atMost(ValkeyServer.TIMEOUT)
                 .failFast(write::isDone)
                 .until(() -> !write.isDone());
-        resumeReplication();
+        primary.resumeReplication();
         assertThat(write).succeedsWithin(ValkeyServer.TIMEOUT);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"STOP", "KILL"})
     void writeSucceedsWithoutFailedReplicaThatIsNotElectable(String signal) throws IOException {
-        disableElections();
+        cluster.disableElections(primary, replica);
         failReplica(signal);
 
         assertThat(writeFirstRow()).succeedsWithin(ValkeyServer.TIMEOUT);
@@ -266,15 +266,6 @@ class ValkeyReplicasTest {
                     .isEqualTo("+OK");
         }
         replica.sendSignal(signal);
-    }
-
-    private void disableElections() throws IOException {
-        for (ValkeyServer server : List.of(primary, replica)) {
-            assertThat(server.runCommand("CONFIG SET cluster-replica-no-failover yes"))
-                    .isEqualTo("+OK");
-        }
-        await().atMost(ValkeyServer.TIMEOUT)
-                .until(() -> primary.runCommand("CLUSTER NODES").contains("slave,nofailover"));
     }
 
     private CompletableFuture<long[]> writeFirstRow() {
@@ -307,16 +298,6 @@ class ValkeyReplicasTest {
 
     private void failPrimaryReads() throws IOException {
         assertThat(primary.runCommand("ACL SETUSER default -mget")).isEqualTo("+OK");
-    }
-
-    /** SYNC stays denied, because a replica that falls back on it has no replication offset. */
-    private void resumeReplication() throws IOException {
-        assertThat(primary.runCommand("ACL SETUSER default +psync")).isEqualTo("+OK");
-    }
-
-    private void stopReplication() throws IOException {
-        assertThat(primary.runCommand("ACL SETUSER default -psync -sync")).isEqualTo("+OK");
-        assertThat(primary.runCommand("CLIENT KILL TYPE replica")).isEqualTo(":1");
     }
 
     private long[] writeFromOtherClient() {

@@ -7,6 +7,7 @@ import static io.trimfan.store.FeatureStoreContract.fetchRow;
 import static io.trimfan.store.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
@@ -65,11 +66,39 @@ class ValkeySecurityTest {
                 "on",
                 ">" + SECRET + "2",
                 "~trimfan:*",
-                "+@all")) {
+                "+@all",
+                "-@dangerous",
+                "+info")) {
             assertUsable(server.getUri() + "?password_file=" + passwordFile);
             assertUsable("redis://ranker@127.0.0.1:%d?password_file=%s".formatted(server.getPort(), userPasswordFile));
             assertRefused(() -> FeatureStore.open(server.getUri()), "NOAUTH");
             assertRefused(() -> FeatureStore.open(server.getUri() + "?password_file=" + userPasswordFile), "WRONGPASS");
+        }
+    }
+
+    @Test
+    void userWithoutInfoIsToldTheRequiredRules() throws IOException {
+        try (ValkeyServer server = new ValkeyServer(directory)) {
+            server.runOkCommand("ACL SETUSER default -@dangerous");
+
+            assertRefused(() -> FeatureStore.open(server.getUri()), "+@all -@dangerous +info");
+        }
+    }
+
+    @Test
+    void refusesSentinelByName() throws IOException {
+        int port = ValkeyServer.findFreePort();
+        Path configuration = Files.writeString(directory.resolve("sentinel.conf"), "bind 127.0.0.1\nport " + port);
+        Process sentinel = new ProcessBuilder(
+                        ValkeyServer.findExecutable().toString(), configuration.toString(), "--sentinel")
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            await().atMost(ValkeyServer.TIMEOUT)
+                    .untilAsserted(() -> assertRefused(
+                            () -> FeatureStore.open("redis://127.0.0.1:" + port), "Sentinel is not supported"));
+        } finally {
+            sentinel.destroyForcibly().onExit().join();
         }
     }
 
@@ -115,6 +144,8 @@ class ValkeySecurityTest {
         "redis://127.0.0.1?ca_file=ca.pem, require the scheme",
         "rediss://127.0.0.1?key_file=key.pem, both cert_file and key_file",
         "postgres://user:s3cret@127.0.0.1, expected sqlite:PATH",
+        "redis-sentinel://:s3cret@127.0.0.1:26379/0#primary, Sentinel is not supported",
+        "redis://127.0.0.1?durability=none, expected durable or rebuildable",
         "sqlite:, expected sqlite:PATH"
     })
     void refusesInvalidUriWithoutRepeatingIt(String uri, String expectedText) {

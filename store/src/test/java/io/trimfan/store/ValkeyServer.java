@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,7 +47,7 @@ final class ValkeyServer implements AutoCloseable {
     }
 
     /** The build runs these tests once with each server. */
-    private static Path findExecutable() {
+    static Path findExecutable() {
         String name = System.getProperty("trimfan.test.server", "redis-server");
         Optional<Path> executable = Splitter.on(File.pathSeparator)
                 .splitToStream(System.getenv("PATH"))
@@ -82,6 +84,46 @@ final class ValkeyServer implements AutoCloseable {
 
     void killProcess() {
         process.destroyForcibly().onExit().join();
+    }
+
+    /** Returns the directory of a copy of the append-only files. */
+    Path copyData() throws IOException {
+        Path backup = Files.createTempDirectory(logFile.getParent(), "backup");
+        copyFiles(logFile.resolveSibling("appendonlydir"), backup);
+        return backup;
+    }
+
+    /** Kills the server, and starts it with the append-only files in {@code backup}. */
+    void restartWithData(Path backup) throws IOException {
+        killProcess();
+        Path data = logFile.resolveSibling("appendonlydir");
+        MoreFiles.deleteDirectoryContents(data, RecursiveDeleteOption.ALLOW_INSECURE);
+        copyFiles(backup, data);
+        startProcess();
+    }
+
+    private static void copyFiles(Path source, Path target) throws IOException {
+        for (Path file : MoreFiles.listFiles(source)) {
+            Files.copy(file, target.resolve(file.getFileName()));
+        }
+    }
+
+    void stopReplication() throws IOException {
+        runOkCommand("ACL SETUSER default -psync -sync");
+        assertThat(runCommand("CLIENT KILL TYPE replica")).isEqualTo(":1");
+    }
+
+    /** SYNC stays denied, because a replica that falls back on it has no replication offset. */
+    void resumeReplication() throws IOException {
+        runOkCommand("ACL SETUSER default +psync");
+    }
+
+    void runOkCommand(String inlineCommand) throws IOException {
+        assertThat(runCommand(inlineCommand)).isEqualTo("+OK");
+    }
+
+    void waitUntilReplyContains(String inlineCommand, String expectedText) {
+        await().atMost(TIMEOUT).until(() -> runCommand(inlineCommand), reply -> reply.contains(expectedText));
     }
 
     void sendSignal(String signal) throws IOException {

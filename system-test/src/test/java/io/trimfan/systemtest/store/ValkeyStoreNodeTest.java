@@ -1,0 +1,7 @@
+package io.trimfan.systemtest.store;
+
+class ValkeyStoreNodeTest extends StoreNodeContract {
+    ValkeyStoreNodeTest() {
+        super("valkey-server");
+    }
+}
