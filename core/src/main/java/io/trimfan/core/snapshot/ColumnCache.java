@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColumnCache {
     private static final int MAX_ENTRY_COUNT = 1_024;
-    private static final long MAX_RETAINED_SIZE = 64 << 20;
+    private static final long MAX_RETAINED_SIZE = 16 << 20;
 
     /**
      * Signatures that leave different candidates unscored, as during a backfill, need different columns. Past this

@@ -36,6 +36,7 @@ public final class Projector {
         if (isLatest(snapshot)) {
             index = null;
             latestProjection = null;
+            columnCache.invalidateColumns();
         }
     }
 

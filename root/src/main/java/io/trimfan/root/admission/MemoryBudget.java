@@ -28,10 +28,6 @@ public final class MemoryBudget {
         return capacity;
     }
 
-    public synchronized long getUsedBytes() {
-        return usedBytes;
-    }
-
     /** Returns an empty reservation that is never revoked. */
     public Reservation openReservation() {
         return new Reservation(() -> {});
@@ -63,6 +59,12 @@ public final class MemoryBudget {
 
         private Reservation(Runnable onRevoked) {
             this.onRevoked = onRevoked;
+        }
+
+        public long getByteCount() {
+            synchronized (MemoryBudget.this) {
+                return byteCount;
+            }
         }
 
         /** Returns false, and adds nothing, if the bytes are not available or this reservation is closed. */

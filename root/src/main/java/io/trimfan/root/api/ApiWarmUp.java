@@ -22,7 +22,6 @@ import io.trimfan.node.Credentials;
 import io.trimfan.node.JitCompiler;
 import io.trimfan.node.Role;
 import io.trimfan.node.WarmUpBudget;
-import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoringService;
 import java.time.Duration;
@@ -33,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
@@ -78,7 +78,8 @@ public final class ApiWarmUp {
     static void warmUp(ScoringService service, List<ScoreQuery> queries, int callCount, WarmUpBudget budget) {
         Credentials credentials = Credentials.generate(null);
         MeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        ApiMethod method = ApiServer.createScoreMethod(new ScoreHandler(service, () -> true, registry));
+        AtomicBoolean accepting = new AtomicBoolean();
+        ApiMethod method = ApiServer.createScoreMethod(new ScoreHandler(service, accepting::get, registry));
         try (ClientPort port = new ClientPort(
                 HostAndPort.fromParts("127.0.0.1", 0),
                 null,
@@ -104,7 +105,8 @@ public final class ApiWarmUp {
                     calls.addAll(Collections.nCopies(
                             GRPC_CALLS_PER_JSON_CALL, () -> checkScored(grpcClient.execute(grpcHeaders, grpcBody))));
                 }
-                warmUpRefusals(service, callCount, () -> grpcClient.execute(grpcHeaders, refusedBody));
+                warmUpRefusals(callCount, () -> grpcClient.execute(grpcHeaders, refusedBody));
+                accepting.set(true);
                 // Loads the classes of both protocols, even if the budget is exhausted.
                 calls.subList(0, 2).forEach(Call::sendRequest);
                 repeatCalls(calls, callCount, budget);
@@ -117,14 +119,7 @@ public final class ApiWarmUp {
     }
 
     // Overload arrives suddenly, and interpreted refusals would stall the admitted calls on the same threads.
-    private static void warmUpRefusals(ScoringService service, int callCount, Runnable call) {
-        List<Permit> permits = new ArrayList<>();
-        for (Permit permit = service.tryAdmit(); permit != null; permit = service.tryAdmit()) {
-            permits.add(permit);
-            if (permits.size() == MAX_CALL_COUNT) {
-                break;
-            }
-        }
+    private static void warmUpRefusals(int callCount, Runnable call) {
         Call countedCall = () -> {
             call.run();
             return true;
@@ -132,7 +127,6 @@ public final class ApiWarmUp {
         // The first call loads classes, which must not exhaust the refusals' budget.
         call.run();
         repeatCalls(List.of(countedCall), callCount, WarmUpBudget.start(MAX_REFUSAL_CPU_TIME, REFUSAL_TIMEOUT));
-        permits.forEach(Permit::release);
     }
 
     /** Cycles through {@code calls} until {@code callCount} have returned true or {@code budget} is exhausted. */

@@ -1,5 +1,6 @@
 package io.trimfan.root.engine;
 
+import io.trimfan.root.admission.AdmissionController;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.metrics.RootMetrics;
 import io.trimfan.root.replica.ClusterView;

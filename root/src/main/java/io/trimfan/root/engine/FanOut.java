@@ -44,9 +44,6 @@ final class FanOut {
         /** Asks for a new fan-out with a newer snapshot. If this returns true, there are no further calls. */
         boolean tryRestart();
 
-        /** Half of the responsive partitions have answered. May be called more than once. */
-        void onMajorityAnswered();
-
         void onResult(ScoreResult result);
     }
 
@@ -58,7 +55,6 @@ final class FanOut {
     private final List<PartitionCall> calls = new ArrayList<>();
     private Scheduler.@Nullable ScheduledTask timer;
     private int pendingCount;
-    private int unresponsiveCount;
     private long startNanos;
     private long quartileLatencyNanos;
     private long firstSendNanos;
@@ -107,9 +103,6 @@ final class FanOut {
         for (PartitionCall call : calls) {
             LeafConnection connection = call.selectConnection(MissingPartition.Reason.UNAVAILABLE, nowNanos);
             if (connection != null) {
-                if (connection.getSilenceNanos(nowNanos) > input.timeoutNanos) {
-                    unresponsiveCount++;
-                }
                 sendsBySignature
                         .computeIfAbsent(
                                 requireNonNull(connection.getAnnouncement()).signature(), _ -> new ArrayList<>())
@@ -181,8 +174,6 @@ final class FanOut {
     private void reportProgress() {
         if (pendingCount == 0) {
             finish();
-        } else if (2 * pendingCount <= calls.size() + unresponsiveCount) {
-            listener.onMajorityAnswered();
         }
     }
 
@@ -199,8 +190,9 @@ final class FanOut {
             return;
         }
         scheduleCheck(Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
-        if (!isDelayShared(checkNanos) && !context.admission().isOverloaded()) {
-            calls.forEach(call -> call.hedgeIfLate(checkNanos));
+        if (!isDelayShared(checkNanos)) {
+            boolean overloaded = context.admission().isOverloaded();
+            calls.forEach(call -> call.hedgeIfLate(checkNanos, overloaded));
         }
     }
 

@@ -76,27 +76,32 @@ final class PartitionCall {
                 connection, kind, requireNonNull(connection.getAnnouncement()).signature(), false);
     }
 
-    void hedgeIfLate(long checkNanos) {
+    /** While the root is {@code overloaded}, late answers are normal, so only a silent replica counts. */
+    void hedgeIfLate(long checkNanos, boolean overloaded) {
         Attempt latest = findLatestPendingAttempt();
         if (latest == null || isDone()) {
             return;
         }
         long timeoutNanos = fanOut.getInput().timeoutNanos();
         long hedgeDelayNanos = Math.min(latest.connection.getHedgeDelayNanos(), timeoutNanos / LATE_DIVISOR);
-        if (checkNanos - latest.startNanos < hedgeDelayNanos) {
+        long silenceNanos = latest.connection.getSilenceNanos(checkNanos);
+        if (checkNanos - latest.startNanos < hedgeDelayNanos
+                || (overloaded && silenceNanos < latest.connection.getHedgeDelayNanos())) {
             return;
         }
         latest.connection.eject(checkNanos);
         LeafConnection other = replicas.selectConnection(
                 connection -> isEligible(connection) && connection.getSilenceNanos(checkNanos) < hedgeDelayNanos,
                 checkNanos);
-        boolean presumedFailed = latest.connection.getSilenceNanos(checkNanos) >= timeoutNanos / SILENCE_DIVISOR;
+        boolean presumedFailed = silenceNanos >= timeoutNanos / SILENCE_DIVISOR;
         if (other == null) {
             return;
         }
         if (other.tryWithdrawHedgeBudget(latest.transfer.getContent().requiredBytes(), presumedFailed)) {
             sendAttempt(other, AttemptKind.HEDGE);
-        } else if (checkNanos - latest.startNanos >= timeoutNanos / FAILOVER_DIVISOR && !other.isEjected()) {
+        } else if (!overloaded
+                && checkNanos - latest.startNanos >= timeoutNanos / FAILOVER_DIVISOR
+                && !other.isEjected()) {
             // Bounded all the same: the ejected replica gets no new requests, and overload ejects both.
             sendAttempt(other, AttemptKind.FAILOVER);
         }

@@ -1,6 +1,8 @@
 package io.trimfan.root.engine;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
@@ -8,12 +10,14 @@ import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.reuse.ReuseEncoder;
 import io.trimfan.core.snapshot.Projector;
+import io.trimfan.root.admission.AdmissionController;
+import io.trimfan.root.admission.RequestPermit;
+import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.metrics.RootMetrics;
 import io.trimfan.root.replica.ClusterView;
 import io.trimfan.root.replica.ConnectionPool;
-import io.trimfan.root.replica.FrameCounters;
 import io.trimfan.root.replica.LaneContext;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.RootStatus;
@@ -51,13 +55,12 @@ public final class ScoringEngine implements ScoringService {
             MeterRegistry meterRegistry) {
         this.registryConnected = registryConnected;
         LongSupplier clock = runtimes.getFirst().scheduler()::getNanoTime;
-        FrameCounters frameCounters = new FrameCounters();
         context = new EngineContext(
                 settings,
                 new ClusterView(clock),
                 new RowCache(
                         store, settings.cacheBytes() / 8 * 7, runtimes.getLast().scheduler(), meterRegistry),
-                new AdmissionController(clock, frameCounters::getTotals),
+                new AdmissionController(clock, RootMemory.createRowBudget(settings.cacheBytes())),
                 new RootMetrics(meterRegistry));
         meterRegistry.gauge("trimfan.root.concurrency.limit", context.admission(), AdmissionController::getLimit);
         SplittableRandom seeds = new SplittableRandom(settings.seed());
@@ -69,7 +72,7 @@ public final class ScoringEngine implements ScoringService {
                     random,
                     context.view(),
                     context.metrics(),
-                    frameCounters,
+                    context.admission(),
                     settings.credentials(),
                     runtimes.size());
             ConnectionPool connections = new ConnectionPool(laneContext, settings.getRootOrdinal(), lanes.size());
@@ -106,9 +109,12 @@ public final class ScoringEngine implements ScoringService {
     public CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit) {
         Lane lane = selectLane();
         lane.requestCount().incrementAndGet();
-        ScoringRequest request = new ScoringRequest(context, lane, query, (AdmissionController.RequestPermit) permit);
-        lane.scheduler().execute(request::start);
-        return request.getResult().whenComplete((_, _) -> {
+        ScoringRequest request = new ScoringRequest(context, lane, query, (RequestPermit) permit);
+        request.submit();
+        return request.getResult().whenComplete((_, failure) -> {
+            if (failure instanceof TrimfanException error && error.getCode() == Code.RESOURCE_EXHAUSTED) {
+                context.metrics().recordRefusal();
+            }
             permit.release();
             lane.requestCount().decrementAndGet();
         });

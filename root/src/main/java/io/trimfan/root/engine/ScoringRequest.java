@@ -1,14 +1,11 @@
 package io.trimfan.root.engine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
-import io.trimfan.root.engine.AdmissionController.RequestPermit;
+import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.root.fetch.ValueDemand;
@@ -37,7 +34,7 @@ final class ScoringRequest implements FanOut.Listener {
     private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
     private List<PartitionTarget> targets = List.of();
     private long requestId;
-    private long failedFetchNanos;
+    private boolean fetchFailed;
     private int restartCount;
 
     ScoringRequest(EngineContext context, Lane lane, ScoreQuery query, RequestPermit permit) {
@@ -54,23 +51,21 @@ final class ScoringRequest implements FanOut.Listener {
         return result;
     }
 
-    void start() {
+    /** Takes the permit's share on the caller's thread, so that it covers the wait for the lane. */
+    void submit() {
         runStep(() -> {
-            long queueNanos = getNanoTime() - permit.getAdmissionNanos();
-            context.metrics().recordStage(Stage.QUEUE, queueNanos);
-            if (context.admission().shouldShed(queueNanos, timeoutNanos)) {
-                permit.recordResponseLatency(queueNanos, timeoutNanos);
-                context.metrics().recordRefusal();
-                throw new TrimfanException(
-                        Code.RESOURCE_EXHAUSTED,
-                        "the root is overloaded: the request queued for %d ms",
-                        NANOSECONDS.toMillis(queueNanos));
-            }
-            requestId = lane.random().nextLong();
             targets = PartitionTarget.resolveTargets(query, context.view().getTopology());
-            permit.recordSize(query.candidateIds().length, targets.size());
-            fetchSnapshot();
+            permit.start(query, targets.size(), context.view().getCatalog());
+            long submitNanos = getNanoTime();
+            lane.scheduler().execute(() -> runStep(() -> start(submitNanos)));
         });
+    }
+
+    private void start(long submitNanos) {
+        context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
+        permit.recordLaneWait(getNanoTime() - submitNanos);
+        requestId = lane.random().nextLong();
+        fetchSnapshot();
     }
 
     private void fetchSnapshot() {
@@ -84,21 +79,19 @@ final class ScoringRequest implements FanOut.Listener {
                 .lookUpRows(Scope.USER, new long[] {query.userId()}, groups, ValueDemand.ALWAYS, startNanos);
         RowLookup candidates = context.rowCache()
                 .lookUpRows(Scope.CANDIDATE, query.candidateIds(), groups, ValueDemand.ALWAYS, startNanos);
+        CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
+        var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
-        runWhenDone(
-                CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion()),
-                (responseDueNanos - startNanos) * 2 / 3,
-                () -> {
-                    long elapsedNanos = getNanoTime() - startNanos;
-                    context.metrics().recordStage(Stage.FETCH, elapsedNanos);
-                    FetchedRows userRows = user.collectRows();
-                    FetchedRows candidateRows = candidates.collectRows();
-                    if (!userRows.failedIndexes().isEmpty()
-                            || !candidateRows.failedIndexes().isEmpty()) {
-                        failedFetchNanos += elapsedNanos;
-                    }
-                    startFanOut(userRows, candidateRows, groups);
-                });
+        runWhenDone(fetch, (responseDueNanos - startNanos) * 2 / 3, () -> {
+            long elapsedNanos = getNanoTime() - startNanos;
+            context.metrics().recordStage(Stage.FETCH, elapsedNanos);
+            FetchedRows userRows = user.collectRows();
+            FetchedRows candidateRows = candidates.collectRows();
+            fetchFailed |= !userRows.failedIndexes().isEmpty()
+                    || !candidateRows.failedIndexes().isEmpty();
+            permit.reserveRows(userRows, candidateRows);
+            startFanOut(userRows, candidateRows, groups);
+        });
     }
 
     private void startFanOut(FetchedRows user, FetchedRows candidates, RequiredGroups groups) {
@@ -119,28 +112,11 @@ final class ScoringRequest implements FanOut.Listener {
     }
 
     @Override
-    public void onMajorityAnswered() {
-        permit.recordMedianLatency(discountFailedFetch(getNanoTime() - permit.getAdmissionNanos()), timeoutNanos);
-    }
-
-    @Override
     public void onResult(ScoreResult scoreResult) {
         long latencyNanos = getNanoTime() - permit.getAdmissionNanos();
-        permit.recordResponseLatency(discountFailedFetch(latencyNanos), timeoutNanos);
+        permit.release(!fetchFailed && scoreResult.missingPartitions().isEmpty());
         context.metrics().recordResponse(scoreResult, latencyNanos, latencyNanos > timeoutNanos);
         result.complete(scoreResult);
-    }
-
-    /**
-     * A failed store is not overload, so admission sees only how much of the remaining time the request took. If it took
-     * all of it, the fetch has probably failed because the root is short of CPU.
-     */
-    private long discountFailedFetch(long latencyNanos) {
-        long budgetNanos = responseDueNanos - permit.getAdmissionNanos();
-        return failedFetchNanos >= budgetNanos
-                ? latencyNanos
-                : Math.round(
-                        (double) (latencyNanos - failedFetchNanos) * budgetNanos / (budgetNanos - failedFetchNanos));
     }
 
     /** Runs {@code step} on the lane, once: when {@code future} is done, or after {@code maxWaitNanos}. */
@@ -155,7 +131,11 @@ final class ScoringRequest implements FanOut.Listener {
                 runStep(step);
             }
         };
-        Scheduler.ScheduledTask timeout = lane.scheduler().schedule(maxWaitNanos, runOnce);
+        long dueNanos = getNanoTime() + maxWaitNanos;
+        Scheduler.ScheduledTask timeout = lane.scheduler().schedule(maxWaitNanos, () -> {
+            permit.recordLaneWait(getNanoTime() - dueNanos);
+            runOnce.run();
+        });
         var _ = future.whenCompleteAsync(
                 (_, _) -> {
                     timeout.cancel();

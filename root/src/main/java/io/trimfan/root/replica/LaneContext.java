@@ -1,6 +1,7 @@
 package io.trimfan.root.replica;
 
 import io.trimfan.node.Credentials;
+import io.trimfan.root.admission.AdmissionController;
 import io.trimfan.root.metrics.RootMetrics;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.Scheduler;
@@ -17,6 +18,6 @@ public record LaneContext(
         RandomGenerator random,
         ClusterView view,
         RootMetrics metrics,
-        FrameCounters frameCounters,
+        AdmissionController admission,
         Credentials credentials,
         int laneCount) {}

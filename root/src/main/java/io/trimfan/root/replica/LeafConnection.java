@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.node.Role;
+import io.trimfan.root.admission.QueueMonitor;
 import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.root.scoring.RootStatus.Health;
 import io.trimfan.transport.LeafIdentity;
@@ -70,6 +71,7 @@ public final class LeafConnection implements LinkListener {
     private final LaneContext context;
     private final LeafIdentity identity;
     private final HedgeBudget hedgeBudget;
+    private final QueueMonitor queue;
     private final Consumer<@Nullable Throwable> closeListener;
     private final ReuseBudget reuseBudget = new ReuseBudget();
     private final ReplicaHealth health = new ReplicaHealth();
@@ -91,6 +93,7 @@ public final class LeafConnection implements LinkListener {
         this.identity = identity;
         this.closeListener = closeListener;
         hedgeBudget = context.view().getHedgeBudget(identity.leafId(), context.laneCount());
+        queue = context.admission().getPartitionQueue(identity.partition());
         lastActivityNanos = context.scheduler().getNanoTime();
     }
 
@@ -291,7 +294,6 @@ public final class LeafConnection implements LinkListener {
     private int awaitAnswer(PendingRequest request) {
         startWaiting(context.scheduler().getNanoTime());
         pendingRequests.addLast(request);
-        context.frameCounters().recordSend(request.frameLength);
         return request.frameLength;
     }
 
@@ -331,6 +333,7 @@ public final class LeafConnection implements LinkListener {
         }
         removeRequest(reply.requestId());
         health.recordReply(lastActivityNanos - request.listener.getStartNanos());
+        queue.recordLatency(lastActivityNanos - request.listener.getStartNanos());
         request.listener.onReply(reply, expected);
     }
 
@@ -342,9 +345,11 @@ public final class LeafConnection implements LinkListener {
             // connection.
             close(new IOException("the leaf rejected a request as expired before its timeout"));
         } else {
-            removeRequest(rejection.requestId())
-                    .listener
-                    .onFailure(expired ? Reason.DEADLINE_EXCEEDED : Reason.UNAVAILABLE);
+            AttemptListener listener = removeRequest(rejection.requestId()).listener;
+            if (expired) {
+                queue.recordExpiry(lastActivityNanos - listener.getStartNanos());
+            }
+            listener.onFailure(expired ? Reason.DEADLINE_EXCEEDED : Reason.UNAVAILABLE);
         }
     }
 
@@ -352,7 +357,6 @@ public final class LeafConnection implements LinkListener {
     private PendingRequest removeRequest(long requestId) {
         PendingRequest request = getOldestRequest(requestId);
         pendingRequests.removeFirst();
-        context.frameCounters().recordAnswer(request.frameLength, request.listener instanceof AbandonedAttempt);
         return request;
     }
 

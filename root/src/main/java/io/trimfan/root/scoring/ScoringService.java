@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What the client API needs from a root. Thread-safe; no method blocks. */
 public interface ScoringService {
-    /** Admits one request, or returns null under overload. The request's deadline runs from this call. */
+    /** Returns null under overload. The request's deadline runs from this call, but it counts only from {@link #score}. */
     @Nullable
     Permit tryAdmit();
 
     /**
      * Scores {@code query} and takes ownership of {@code permit}. The future completes before the deadline, and fails
-     * with a {@link io.trimfan.core.TrimfanException} if the query names an unknown partition or model.
+     * with a {@link io.trimfan.core.TrimfanException} if the query names an unknown partition or model, or exceeds a limit.
      */
     CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit);
 

@@ -11,10 +11,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Admission while every fetch times out. Of a request's 120 ms, the fetch gets 70, a median latency above 90 counts as
- * late, and the response is due after 105.
- */
+/** Admission while every fetch times out. Of a request's 120 ms, the fetch gets 70, and the response is due after 105. */
 @ExtendWith(QuietLogs.class)
 class FailedFetchAdmissionTest {
     private static final int LOAD_MILLIS = 2000;

@@ -57,6 +57,9 @@ final class SimulatedLink implements Link {
             int index = random.nextInt(bytes.readableBytes());
             bytes.setByte(index, bytes.getByte(index) ^ (1 << random.nextInt(Byte.SIZE)));
         }
+        if (message instanceof Message.ScoreRequest || message instanceof Message.ScoreReply) {
+            lastDeliveryNanos = Math.max(lastDeliveryNanos, process.consumeFrameCpu());
+        }
         if (!closed) {
             Runnable delivery = () -> deliver(() -> peer.receiveFrame(bytes, corrupt));
             if (process.uplink == null) {
@@ -66,6 +69,11 @@ final class SimulatedLink implements Link {
             }
         }
         return bytes.readableBytes();
+    }
+
+    /** Holds back what this end sends, as TCP does until it has retransmitted a lost packet. */
+    void stallMillis(long millis) {
+        lastDeliveryNanos = Math.max(lastDeliveryNanos, events.getNanoTime() + MILLISECONDS.toNanos(millis));
     }
 
     @Override

@@ -20,6 +20,9 @@ final class SimulatedProcess implements Scheduler {
     /** Limits the bandwidth of all that the process sends, unless it is null. */
     SimulatedUplink uplink;
 
+    /** The CPU time of each score request or reply that the process sends. */
+    long frameCpuNanos;
+
     boolean registryReachable = true;
     boolean crashed;
     /** Whether an occasional frame is delayed past the hedge delay. */
@@ -42,6 +45,16 @@ final class SimulatedProcess implements Scheduler {
     void pauseMillis(long millis) {
         resumeNanos = events.getNanoTime() + MILLISECONDS.toNanos(millis);
         events.scheduleAt(resumeNanos, this::runTasks);
+    }
+
+    /** Keeps the process busy with one frame, and returns when that ends. */
+    long consumeFrameCpu() {
+        if (frameCpuNanos == 0) {
+            return events.getNanoTime();
+        }
+        resumeNanos = Math.max(resumeNanos, events.getNanoTime()) + frameCpuNanos;
+        events.scheduleAt(resumeNanos, this::runTasks);
+        return resumeNanos;
     }
 
     /** Steps this process's clock forward, as its peers see it when their own machines were suspended. */

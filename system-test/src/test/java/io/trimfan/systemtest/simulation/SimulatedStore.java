@@ -29,8 +29,11 @@ final class SimulatedStore implements RowSource {
     boolean available = true;
     /** Whether every fetch hangs. An unavailable store fails half of them at once. */
     boolean stalled;
+    /** The time that the store's one thread takes for each fetch of a user. */
+    long userFetchNanos;
 
     private final EventQueue events;
+    private long idleNanos;
     private final RandomGenerator random;
     private final RandomValues values;
     private CompletableFuture<Row[]> stalledFetch = new CompletableFuture<>();
@@ -101,7 +104,8 @@ final class SimulatedStore implements RowSource {
                 .map(write -> write == null ? null : write.row)
                 .toArray(Row[]::new);
         CompletableFuture<Row[]> result = new CompletableFuture<>();
-        events.scheduleAfterMillis(random.nextInt(4), () -> result.complete(rows));
+        idleNanos = Math.max(idleNanos, events.getNanoTime()) + (scope == Scope.USER ? userFetchNanos : 0);
+        events.scheduleAt(idleNanos + 1_000_000L * random.nextInt(4), () -> result.complete(rows));
         return result;
     }
 }

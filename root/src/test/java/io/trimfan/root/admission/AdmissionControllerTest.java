@@ -1,11 +1,12 @@
-package io.trimfan.root.engine;
+package io.trimfan.root.admission;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.trimfan.root.engine.AdmissionController.RequestPermit;
-import io.trimfan.root.replica.FrameCounters;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -16,10 +17,12 @@ import org.junit.jupiter.api.Test;
 class AdmissionControllerTest {
     private static final long TIMEOUT_NANOS = ScoreQuery.DEFAULT_TIMEOUT.toNanos();
     private static final int CAPACITY_PER_SECOND = 1000;
+    private static final ScoreQuery QUERY =
+            new ScoreQuery(1, new long[900], InlineFeatures.NONE, ScoreQuery.DEFAULT_TIMEOUT, List.of(), List.of());
 
     private long nowNanos;
-    private final AdmissionController controller =
-            new AdmissionController(() -> nowNanos, () -> FrameCounters.Totals.ZERO);
+    private final AdmissionController controller = new AdmissionController(() -> nowNanos, new MemoryBudget(1 << 30));
+    private final QueueMonitor partition = controller.getPartitionQueue("p0");
     private final Queue<RequestPermit> queue = new ArrayDeque<>();
 
     private record Outcome(int timelyCount, int refusedCount) {}
@@ -34,57 +37,55 @@ class AdmissionControllerTest {
 
         assertThat(offerLoad(500, 500).refusedCount).isLessThan(10);
         assertThat(offerLoad(500, 2000)).isEqualTo(new Outcome(1000, 0));
-        assertThat(controller.getLimit()).isEqualTo(AdmissionController.MAX_LIMIT);
+        assertThat(controller.getLimit()).isEqualTo(AdmissionController.MAX_REQUEST_COUNT);
     }
 
     @Test
     void lullDoesNotLiftTheLimitAtOnce() {
         offerLoad(2000, 1000);
         offerLoad(300, 300);
-        assertThat(controller.isOverloaded()).isFalse();
 
         assertThat(offerLoad(2000, 500).timelyCount).isGreaterThan(450);
     }
 
     @Test
-    void admissionAboveTheLimitDoesNotEndOverload() {
-        recordLatencies(100, TIMEOUT_NANOS);
-        assertThat(controller.tryAdmit()).isNotNull();
-        nowNanos += SECONDS.toNanos(1);
-        assertThat(controller.tryAdmit()).isNotNull();
-
-        assertThat(controller.isOverloaded()).isTrue();
-    }
-
-    @Test
     void backlogThatDrainsAfterAStallIsNotOverload() {
+        offerLoad(500, 1000);
         List<RequestPermit> permits =
-                Stream.generate(controller::tryAdmit).limit(200).toList();
-        nowNanos += SECONDS.toNanos(1);
+                Stream.generate(this::startRequest).limit(200).toList();
+        nowNanos += MILLISECONDS.toNanos(1000);
         for (RequestPermit permit : permits) {
-            nowNanos += SECONDS.toNanos(1) / 200;
-            permit.recordResponseLatency(nowNanos, TIMEOUT_NANOS);
+            nowNanos += MILLISECONDS.toNanos(5);
+            partition.recordLatency(nowNanos - permit.getAdmissionNanos());
+            permit.release();
         }
 
-        assertThat(controller.isOverloaded()).isFalse();
+        assertThat(offerLoad(500, 1000).refusedCount).isZero();
     }
 
     @Test
     void limitFallsToOneRequestOnSlowLinkAndRecovers() {
-        recordLatencies(100, TIMEOUT_NANOS);
+        offerLoad(500, 1000);
+        for (int index = 1; index <= 100; index++) {
+            RequestPermit permit = startRequest();
+            controller.tryAdmit();
+            nowNanos += TIMEOUT_NANOS;
+            // The link is still carrying earlier frames.
+            partition.recordLatency(index * TIMEOUT_NANOS);
+            partition.recordLatency(index * TIMEOUT_NANOS);
+            permit.release();
+        }
         assertThat(controller.getLimit()).isEqualTo(1);
 
-        recordLatencies(200, TIMEOUT_NANOS / 20);
-        assertThat(controller.getLimit()).isEqualTo(AdmissionController.MAX_LIMIT);
+        offerLoad(800, 2000);
+        assertThat(controller.getLimit()).isEqualTo(AdmissionController.MAX_REQUEST_COUNT);
     }
 
     @Test
-    void stalledUploadDoesNotBlockOtherRequests() {
-        recordLatencies(100, TIMEOUT_NANOS);
-        assertThat(controller.tryAdmit()).isNotNull();
-        assertThat(controller.tryAdmit()).isNull();
+    void stalledUploadsDoNotBlockOtherRequests() {
+        assertThat(Stream.generate(controller::tryAdmit).limit(2 * AdmissionController.MAX_REQUEST_COUNT))
+                .doesNotContainNull();
 
-        offerLoad(500, 1500);
         assertThat(offerLoad(500, 1000)).isEqualTo(new Outcome(500, 0));
     }
 
@@ -96,22 +97,22 @@ class AdmissionControllerTest {
 
     @Test
     void repeatedReleaseReturnsOneShare() {
-        List<RequestPermit> permits = Stream.generate(controller::tryAdmit)
-                .limit(AdmissionController.MAX_LIMIT)
+        RequestPermit uploading = requireNonNull(controller.tryAdmit());
+        List<RequestPermit> permits = Stream.generate(this::startRequest)
+                .limit(AdmissionController.MAX_REQUEST_COUNT)
                 .toList();
         permits.getFirst().release();
         permits.getFirst().release();
-        assertThat(controller.tryAdmit()).isNotNull();
+        queue.add(startRequest());
+
         assertThat(controller.tryAdmit()).isNull();
+        assertThatThrownBy(() -> uploading.start(QUERY, 40, Catalog.EMPTY)).hasMessageContaining("overloaded");
     }
 
-    private void recordLatencies(int sampleCount, long latencyNanos) {
-        for (int index = 0; index < sampleCount; index++) {
-            nowNanos += SECONDS.toNanos(1) / 50;
-            RequestPermit permit = requireNonNull(controller.tryAdmit());
-            permit.recordSize(900, 40);
-            permit.recordResponseLatency(latencyNanos, TIMEOUT_NANOS);
-        }
+    private RequestPermit startRequest() {
+        RequestPermit permit = requireNonNull(controller.tryAdmit());
+        permit.start(QUERY, 40, Catalog.EMPTY);
+        return permit;
     }
 
     /** Drives a server that completes one request per millisecond, and drops expired ones at no cost. */
@@ -121,24 +122,25 @@ class AdmissionControllerTest {
         int refusedCount = 0;
         for (long millis = 1; millis <= durationMillis; millis++) {
             for (; offeredCount < millis * requestsPerSecond / 1000; offeredCount++) {
-                RequestPermit permit = controller.tryAdmit();
-                if (permit == null) {
+                if (controller.tryAdmit() == null) {
                     refusedCount++;
                 } else {
-                    permit.recordSize(900, 40);
-                    queue.add(permit);
+                    queue.add(startRequest());
                 }
             }
-            nowNanos += SECONDS.toNanos(1) / CAPACITY_PER_SECOND;
+            nowNanos += MILLISECONDS.toNanos(1000) / CAPACITY_PER_SECOND;
             while (!queue.isEmpty()) {
                 RequestPermit permit = queue.remove();
                 long latencyNanos = nowNanos - permit.getAdmissionNanos();
-                permit.recordResponseLatency(latencyNanos, TIMEOUT_NANOS);
                 if (latencyNanos < TIMEOUT_NANOS) {
+                    partition.recordLatency(latencyNanos);
+                    permit.release(true);
                     // The last quarter of the timeout is needed for the slower partitions.
                     timelyCount += latencyNanos < TIMEOUT_NANOS * 3 / 4 ? 1 : 0;
                     break;
                 }
+                partition.recordExpiry(latencyNanos);
+                permit.release();
             }
         }
         return new Outcome(timelyCount, refusedCount);

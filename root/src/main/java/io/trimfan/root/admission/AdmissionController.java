@@ -1,0 +1,185 @@
+package io.trimfan.root.admission;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.trimfan.root.admission.QueueMonitor.Delay;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses the excess under overload, so that the other requests finish in time. Thread-safe.
+ *
+ * <p>A {@link QueueMonitor} measures the queueing delay at the root's lanes, at the store, at each partition and of whole
+ * responses. Overload begins when one of them is long and keeps growing. A dead stage gives no samples, a slow one a
+ * constant delay, and a stalled connection too few samples to move a median, so none of those causes a refusal.
+ *
+ * <p>Under overload, a limit applies to the total cost of the requests in progress. By Little's law, changing it by the
+ * throughput times some duration changes the queueing delay by that duration, so each window moves the longest delay
+ * towards its target. Overload ends when the limit has stopped refusing. See journal/admission.md.
+ */
+public final class AdmissionController {
+    static final int MAX_REQUEST_COUNT = 1024;
+
+    /** The share of the timeout that the longest queueing delay must exceed for overload to begin. */
+    private static final double OVERLOAD_DELAY_SHARE = 0.5;
+
+    /** A pause or a slowdown raises the delay in at most two windows. */
+    private static final int OVERLOAD_GROWTH_COUNT = 3;
+
+    /** Larger requests wait longer than the median, and a response can wait for the same link again. */
+    private static final double TARGET_DELAY_SHARE = 0.22;
+
+    /** The part of the error that is corrected within one request's latency. */
+    private static final double GAIN = 0.7;
+
+    private static final long RECOVERY_NANOS = SECONDS.toNanos(1);
+
+    /** A request waits for its lane to start, after its fetch, and for its partitions' two round trips. */
+    private static final int LANE_WAITS_PER_REQUEST = 4;
+
+    private final LongSupplier clock;
+    private final RowMemory rowMemory;
+    private final QueueMonitor laneQueue = new QueueMonitor(/* measuresWait= */ true);
+    private final QueueMonitor storeQueue = new QueueMonitor(/* measuresWait= */ false);
+    private final QueueMonitor responseQueue = new QueueMonitor(/* measuresWait= */ false);
+    private final Map<String, QueueMonitor> partitionQueues = new ConcurrentHashMap<>();
+
+    @GuardedBy("this")
+    private ResponseWindow window;
+
+    @GuardedBy("this")
+    private int activeCount;
+
+    @GuardedBy("this")
+    private long activeCost;
+
+    /** Whether the latest request has overlapped with no other. */
+    @GuardedBy("this")
+    private boolean lone;
+
+    /** Infinite outside overload. */
+    @GuardedBy("this")
+    private double costLimit = Double.POSITIVE_INFINITY;
+
+    @GuardedBy("this")
+    private double meanCost = 1;
+
+    @GuardedBy("this")
+    private long lastRefusalNanos;
+
+    public AdmissionController(LongSupplier clock, MemoryBudget rowBudget) {
+        this.clock = clock;
+        rowMemory = new RowMemory(rowBudget);
+        window = new ResponseWindow(clock.getAsLong());
+    }
+
+    /** Returns null at the limit. The permit holds nothing until it starts, so a stalled upload affects no other call. */
+    public @Nullable RequestPermit tryAdmit() {
+        return checkLimit() ? new RequestPermit(this, rowMemory) : null;
+    }
+
+    /** Returns the monitor for the answers of all leaves of {@code partition}. */
+    public QueueMonitor getPartitionQueue(String partition) {
+        return partitionQueues.computeIfAbsent(partition, _ -> new QueueMonitor(/* measuresWait= */ false));
+    }
+
+    /** Returns the monitor for the time until the store has answered all of a request's lookups. */
+    public QueueMonitor getStoreQueue() {
+        return storeQueue;
+    }
+
+    public synchronized boolean isOverloaded() {
+        return Double.isFinite(costLimit);
+    }
+
+    /** Returns the limit in requests of the mean cost. */
+    public synchronized int getLimit() {
+        return (int) Math.min(MAX_REQUEST_COUNT, Math.ceil(costLimit / meanCost));
+    }
+
+    long getNanoTime() {
+        return clock.getAsLong();
+    }
+
+    synchronized boolean tryStartRequest(long cost) {
+        if (!checkLimit()) {
+            return false;
+        }
+        lone = activeCount == 0;
+        activeCount++;
+        activeCost += cost;
+        return true;
+    }
+
+    /** A request that is not {@code complete} may have waited for a timeout, which says nothing about queues. */
+    synchronized void finishRequest(RequestPermit.Share share, long laneWaitNanos, boolean complete) {
+        long nowNanos = getNanoTime();
+        activeCount--;
+        activeCost -= share.cost();
+        laneQueue.recordLatency(LANE_WAITS_PER_REQUEST * laneWaitNanos);
+        if (complete) {
+            responseQueue.recordLatency(nowNanos - share.startNanos());
+        }
+        window.addResponse(share, complete, lone, nowNanos);
+        if (window.isFull()) {
+            closeWindow(nowNanos);
+        }
+    }
+
+    private synchronized boolean checkLimit() {
+        if (activeCost >= costLimit) {
+            lastRefusalNanos = getNanoTime();
+            return false;
+        }
+        if (isOverloaded() && getNanoTime() - lastRefusalNanos > RECOVERY_NANOS) {
+            costLimit = Double.POSITIVE_INFINITY;
+        }
+        return activeCount < MAX_REQUEST_COUNT;
+    }
+
+    @GuardedBy("this")
+    private void closeWindow(long nowNanos) {
+        double targetNanos = TARGET_DELAY_SHARE * window.getTimeoutNanos();
+        double overloadNanos = OVERLOAD_DELAY_SHARE * window.getTimeoutNanos();
+        double maxDelayNanos = 0;
+        boolean growing = false;
+        for (QueueMonitor queue :
+                Iterables.concat(List.of(laneQueue, storeQueue, responseQueue), partitionQueues.values())) {
+            Delay delay = queue.closeWindow(window, targetNanos, isOverloaded());
+            maxDelayNanos = Math.max(maxDelayNanos, delay.nanos());
+            // While every response is complete, a brief rise may be a random burst that will pass.
+            growing |= delay.nanos() > overloadNanos
+                    && delay.growthCount() >= OVERLOAD_GROWTH_COUNT
+                    && (window.hasIncompleteResponse() || delay.excessCount() >= 2 * OVERLOAD_GROWTH_COUNT);
+        }
+        // Hedges hide a slow replica, whose late answers then say nothing about the requests.
+        if (window.getLatencyNanos() <= overloadNanos) {
+            growing = false;
+            maxDelayNanos = Math.min(maxDelayNanos, window.getLatencyNanos());
+        }
+        if (growing || isOverloaded()) {
+            lastRefusalNanos = isOverloaded() ? lastRefusalNanos : nowNanos;
+            meanCost = window.getMeanCost();
+            costLimit = Math.max(meanCost, computeLimit(targetNanos - maxDelayNanos, maxDelayNanos > overloadNanos));
+        }
+        window = new ResponseWindow(nowNanos);
+    }
+
+    /** Returns the limit that changes the queueing delay by {@code errorNanos}. */
+    @GuardedBy("this")
+    private double computeLimit(double errorNanos, boolean farAboveTarget) {
+        double throughput = window.getThroughput();
+        if (farAboveTarget) {
+            // These requests started before the latest corrections, so the error is relative to what was in progress.
+            double estimate = throughput * (window.getLatencyNanos() + errorNanos);
+            return isOverloaded() ? costLimit + GAIN * Math.min(0, Math.max(0, estimate) - costLimit) : estimate;
+        }
+        return costLimit
+                + GAIN * throughput * errorNanos * Math.min(1, window.getLengthNanos() / window.getLatencyNanos());
+    }
+}

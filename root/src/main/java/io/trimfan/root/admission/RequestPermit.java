@@ -1,0 +1,79 @@
+package io.trimfan.root.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.admission.MemoryBudget.Reservation;
+import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.ScoreQuery;
+import org.jspecify.annotations.Nullable;
+
+/** One request's share of the concurrency limit and of the memory, from {@link #start} until its release. Thread-safe. */
+public final class RequestPermit implements Permit {
+    /** A frame's user features and fixed work cost about as much as this many candidates. */
+    private static final int FRAME_COST = 64;
+
+    record Share(long startNanos, long timeoutNanos, long cost, int partitionCount, Reservation memory) {}
+
+    private final AdmissionController controller;
+    private final long admissionNanos;
+    private final RowMemory rowMemory;
+
+    @GuardedBy("this")
+    private @Nullable Share share;
+
+    @GuardedBy("this")
+    private long maxLaneWaitNanos;
+
+    RequestPermit(AdmissionController controller, RowMemory rowMemory) {
+        this.controller = controller;
+        admissionNanos = controller.getNanoTime();
+        this.rowMemory = rowMemory;
+    }
+
+    @Override
+    public long getAdmissionNanos() {
+        return admissionNanos;
+    }
+
+    /** Takes the share of a decoded request, or throws {@link Code#RESOURCE_EXHAUSTED}. */
+    public synchronized void start(ScoreQuery query, int partitionCount, Catalog catalog) {
+        int candidateCount = query.candidateIds().length;
+        // Both bytes and CPU time are about proportional to the number of scores.
+        long cost = (long) (candidateCount + FRAME_COST) * Math.max(1, partitionCount);
+        Reservation memory = rowMemory.reserveEstimate(catalog, candidateCount, partitionCount);
+        if (!controller.tryStartRequest(cost)) {
+            memory.close();
+            throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "the root is overloaded; retry later");
+        }
+        share = new Share(controller.getNanoTime(), query.timeout().toNanos(), cost, partitionCount, memory);
+    }
+
+    /** Records how long one of the request's tasks waited for its lane after it was due. */
+    public synchronized void recordLaneWait(long waitNanos) {
+        maxLaneWaitNanos = Math.max(maxLaneWaitNanos, waitNanos);
+    }
+
+    /** Counts the fetched rows, or throws {@link Code#RESOURCE_EXHAUSTED} or {@link Code#TOO_LARGE}. */
+    public synchronized void reserveRows(FetchedRows user, FetchedRows candidates) {
+        rowMemory.reserveRows(requireNonNull(share).memory, user, candidates, share.partitionCount);
+    }
+
+    /** Returns the share. {@code complete} tells that the store and every partition answered in time. */
+    public synchronized void release(boolean complete) {
+        if (share != null) {
+            share.memory.close();
+            controller.finishRequest(share, maxLaneWaitNanos, complete);
+            share = null;
+        }
+    }
+
+    @Override
+    public void release() {
+        release(false);
+    }
+}

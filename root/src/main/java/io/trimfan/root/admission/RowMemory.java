@@ -1,0 +1,99 @@
+package io.trimfan.root.admission;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.admission.MemoryBudget.Reservation;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Counts the rows and scores of the requests in progress. The size of a row is known only after its fetch, so a request
+ * reserves an estimate first, and the actual size then. Thread-safe.
+ */
+final class RowMemory {
+    /** A lane reuses buffers of this size. The columns and payload of further rows each take as much as the rows. */
+    private static final long LANE_BUFFER_BYTES = 16 << 20;
+
+    private record CatalogRowSize(Catalog catalog, long byteCount) {}
+
+    private final MemoryBudget budget;
+
+    /** The mean row size of recent requests. It follows a rise at once, and a fall gradually. */
+    private final AtomicLong recentRowBytes = new AtomicLong();
+
+    private volatile CatalogRowSize catalogRowSize = new CatalogRowSize(Catalog.EMPTY, 0);
+
+    RowMemory(MemoryBudget budget) {
+        this.budget = budget;
+    }
+
+    /** Reserves what a request is likely to need. An estimate alone refuses no request on an idle root. */
+    Reservation reserveEstimate(Catalog catalog, int candidateCount, int partitionCount) {
+        long rowBytes = candidateCount * Math.max(recentRowBytes.get(), getFixedRowBytes(catalog));
+        Reservation reservation = budget.openReservation();
+        resizeReservation(
+                reservation, Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, partitionCount)));
+        return reservation;
+    }
+
+    void reserveRows(Reservation reservation, FetchedRows user, FetchedRows candidates, int partitionCount) {
+        long candidateBytes = sumBytes(candidates);
+        recentRowBytes.accumulateAndGet(
+                candidateBytes / Math.max(1, candidates.getCount()),
+                (recent, latest) -> Math.max(latest, (recent + latest) / 2));
+        long byteCount = computeBytes(sumBytes(user) + candidateBytes, candidates.getCount(), partitionCount);
+        if (byteCount > budget.getCapacity()) {
+            throw new TrimfanException(
+                    Code.TOO_LARGE,
+                    "the rows and scores of %d candidates need %d bytes, above this root's limit of %d; ask for fewer candidates",
+                    candidates.getCount(),
+                    byteCount,
+                    budget.getCapacity());
+        }
+        resizeReservation(reservation, byteCount);
+    }
+
+    private void resizeReservation(Reservation reservation, long byteCount) {
+        if (!reservation.tryAdd(byteCount - reservation.getByteCount())) {
+            throw new TrimfanException(
+                    Code.RESOURCE_EXHAUSTED,
+                    "the rows of the requests in progress have reached the limit of %d bytes; retry later",
+                    budget.getCapacity());
+        }
+    }
+
+    /** Returns the size of the values that every row with all groups has. */
+    @SuppressWarnings("ReferenceEquality") // The catalog is replaced when it changes; comparing content would be slow.
+    private long getFixedRowBytes(Catalog catalog) {
+        CatalogRowSize size = catalogRowSize;
+        if (size.catalog != catalog) {
+            size = new CatalogRowSize(
+                    catalog,
+                    catalog.getFeatures().stream()
+                            .filter(feature -> feature.scope() == Scope.CANDIDATE
+                                    && !feature.nullable()
+                                    && !feature.isVariableLength())
+                            .mapToLong(feature -> feature.getValueSize())
+                            .sum());
+            catalogRowSize = size;
+        }
+        return size.byteCount;
+    }
+
+    private static long computeBytes(long rowBytes, int candidateCount, int partitionCount) {
+        return rowBytes
+                + 2 * Math.max(0, rowBytes - LANE_BUFFER_BYTES)
+                + (long) Float.BYTES * candidateCount * partitionCount;
+    }
+
+    private static long sumBytes(FetchedRows rows) {
+        long byteCount = 0;
+        for (Row row : rows.rows()) {
+            byteCount += row == null ? 0 : row.getByteSize();
+        }
+        return byteCount;
+    }
+}

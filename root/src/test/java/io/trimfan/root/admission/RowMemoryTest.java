@@ -1,0 +1,74 @@
+package io.trimfan.root.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.root.admission.MemoryBudget.Reservation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Rows of 64 KiB. The budget holds one request for 2,000 of them. */
+class RowMemoryTest {
+    private static final int ELEMENT_COUNT = 8192;
+    private static final Feature IDS = Feature.of("ids", Scope.CANDIDATE, ValueType.INT64);
+    private static final Catalog LIST_CATALOG = Catalog.of(List.of(IDS.asList()));
+    private static final FetchedRows USER = FetchedRows.of(1, null);
+
+    private final RowMemory memory = new RowMemory(new MemoryBudget(640 << 20));
+
+    @Test
+    void rowsOfFixedSizeAreRefusedBeforeTheirFetch() {
+        Catalog catalog = Catalog.of(List.of(IDS.withDimension(ELEMENT_COUNT)));
+        Reservation first = memory.reserveEstimate(catalog, 2000, 1);
+
+        assertRefused(() -> memory.reserveEstimate(catalog, 2000, 1), Code.RESOURCE_EXHAUSTED);
+        first.close();
+        assertThat(memory.reserveEstimate(catalog, 2000, 1).getByteCount()).isGreaterThan(2000 << 16);
+    }
+
+    @Test
+    void rowsOfVariableSizeAreRefusedAfterTheirFetchAndThenBeforeIt() {
+        Reservation first = memory.reserveEstimate(LIST_CATALOG, 2000, 1);
+        Reservation second = memory.reserveEstimate(LIST_CATALOG, 2000, 1);
+        memory.reserveRows(first, USER, createRows(2000), 1);
+
+        assertRefused(() -> memory.reserveRows(second, USER, createRows(2000), 1), Code.RESOURCE_EXHAUSTED);
+        assertRefused(() -> memory.reserveEstimate(LIST_CATALOG, 2000, 1), Code.RESOURCE_EXHAUSTED);
+    }
+
+    @Test
+    void requestThatCanNeverFitIsTooLarge() {
+        Reservation reservation = memory.reserveEstimate(LIST_CATALOG, 20_000, 1);
+
+        assertRefused(() -> memory.reserveRows(reservation, USER, createRows(20_000), 1), Code.TOO_LARGE);
+    }
+
+    private static FetchedRows createRows(int rowCount) {
+        PackedGroup group = PackedGroup.of(
+                GroupLayout.of(LIST_CATALOG.getGroups().getFirst()),
+                Map.of("ids", FeatureValue.ofLongs(IDS.asList(), new long[ELEMENT_COUNT])));
+        Row[] rows = new Row[rowCount];
+        Arrays.fill(rows, Row.of(1, List.of(group)));
+        return FetchedRows.of(new long[rowCount], rows);
+    }
+
+    private static void assertRefused(Runnable action, Code expectedCode) {
+        assertThatThrownBy(action::run)
+                .isInstanceOfSatisfying(
+                        TrimfanException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+    }
+}

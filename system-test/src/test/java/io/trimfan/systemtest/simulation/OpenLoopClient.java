@@ -1,0 +1,84 @@
+package io.trimfan.systemtest.simulation;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.root.engine.ScoringEngine;
+import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.systemtest.simulation.SimulatedUplink.Discipline;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+
+/** Sends requests to the first root at a given rate, whatever becomes of them. Rates are in simulated time. */
+final class OpenLoopClient {
+    static final int PARTITION_COUNT = 10;
+    private static final int RESPONSE_BYTES = 200;
+
+    static final class Outcome {
+        int sentCount;
+        int refusedCount;
+        int completeCount;
+    }
+
+    Duration timeout = ScoreQuery.DEFAULT_TIMEOUT;
+    IntSupplier candidateCounts = () -> 16;
+
+    private final SimulatedCluster cluster;
+    private SimulatedUplink uplink;
+
+    OpenLoopClient(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Gives the first root a link that carries {@code requestsPerSecond}, and partitions with frames of many sizes. */
+    void limitLink(Discipline discipline, int requestsPerSecond) {
+        for (int index = 3; index < PARTITION_COUNT; index++) {
+            cluster.registry.deployModel("model" + index, List.of("p" + index));
+            cluster.startLeaf("p" + index + "-0");
+            cluster.startLeaf("p" + index + "-1");
+        }
+        cluster.forEachProcess(process -> process.hasStragglers = false);
+        cluster.events.advanceMillis(1000);
+        uplink = new SimulatedUplink(cluster.events, discipline);
+        cluster.roots.getFirst().process().uplink = uplink;
+        int requestCount = offerLoad(200, 2).sentCount;
+        uplink.bytesPerSecond = (double) requestsPerSecond * uplink.sentBytes / requestCount;
+    }
+
+    /** Sends Poisson arrivals. Responses that are still due at the end are added to the outcome later. */
+    @CanIgnoreReturnValue
+    Outcome offerLoad(int requestsPerSecond, int seconds) {
+        Outcome outcome = new Outcome();
+        for (double offset = 0; offset < seconds; offset += cluster.random.nextExponential() / requestsPerSecond) {
+            cluster.events.scheduleAt(cluster.events.getNanoTime() + (long) (1e9 * offset), () -> sendRequest(outcome));
+        }
+        cluster.events.advanceMillis(1000L * seconds);
+        return outcome;
+    }
+
+    private void sendRequest(Outcome outcome) {
+        outcome.sentCount++;
+        ScoringEngine engine = cluster.roots.getFirst().engine();
+        Permit permit = engine.tryAdmit();
+        if (permit == null) {
+            outcome.refusedCount++;
+            return;
+        }
+        CheckedRequest request = new CheckedRequest(cluster, timeout, candidateCounts.getAsInt());
+        if (cluster.store.userFetchNanos > 0) {
+            engine.invalidateRows(Scope.USER, new long[] {request.getQuery().userId()});
+        }
+        CompletableFuture<ScoreResult> received = new CompletableFuture<>();
+        var _ = engine.score(request.getQuery(), permit)
+                .thenAccept(result -> uplink.sendBytes(this, RESPONSE_BYTES, () -> received.complete(result)));
+        cluster.events.scheduleAfterMillis(timeout.toMillis(), () -> {
+            if (received.isDone()) {
+                request.checkResult(received.join());
+                outcome.completeCount += CheckedRequest.isComplete(received.join()) ? 1 : 0;
+            }
+        });
+    }
+}
