@@ -43,7 +43,6 @@ allocation are three copies of the pair features: the body, a `float[]`, and the
 - **`repeated float`, not `bytes`.** A packed field has the same bytes on the wire, so the server can copy in bulk while
   Python and grpcurl users see numbers. IDs are `sfixed64` for the same reason.
 - **What C costs.** A new field in `ScoreRequest` must be added to `ScoreProtobufReader`; a test fails otherwise.
-  Compressed messages are refused.
 
 ## JSON, 150 calls per second
 

@@ -40,6 +40,8 @@ of a frame with no rows.
 
 ## Admission
 
+The rest of this entry describes earlier controllers. admission.md has the present one.
+
 A fixed concurrency limit suits one machine size only. The usual adaptive limits use whole-request latency, which a paused
 partition or a stalled store drives to the deadline with no overload at all; the root would then refuse requests that it
 should answer with a list of missing partitions.

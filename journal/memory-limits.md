@@ -16,3 +16,26 @@ The first version passed its test and failed on a real 192 MB file: the child re
 strings to 20 million characters. The test's file is now larger than that.
 
 A refused version is not retried until the leaf has released another, since each attempt costs a full collection.
+
+With two LightGBM files of 192 MB and 3 GiB of memory, a leaf exited at the second deployment and again after its restart. It
+now refuses the second version and keeps serving. The check is conservative: with 4 GiB it refuses a pair that used to fit
+narrowly, because it reserves a tenth of the heap and assumes the worst case for the download's buffers.
+
+## A root
+
+Three faults, each on a real root with a heap of 1.5 GiB:
+
+| Load | Before | After |
+| --- | --- | --- |
+| 16 concurrent requests for 2,000 rows of 64 KiB | The root exited. | 1 answered, 15 refused with 429, for vectors and for ID lists. |
+| 773 pipelined requests for 140,000 scores each, with no response read | Direct memory ran out. | That connection was closed at the 282nd request. Every probe of another client got 200. |
+| 300 stalled uploads of 100 bytes | Another client got 429. | It got 200. |
+
+`RootMemory` has one budget each for bodies, rows and unread responses.
+
+- **Rows.** Their size is known only after the fetch. The catalog's upper bound is useless for ID lists, so a request reserves
+  an estimate first, from the catalog's fixed sizes and recent rows, and the exact size afterwards.
+- **Who is refused.** A plain budget lets four stalled uploads of 16 MiB cause 429 for everyone. A limit per connection fails
+  in the same way with a few more connections. So the largest holder that waits for its client gives way to a smaller one.
+- **Permits.** A request used to hold its permit from its headers on. It is now checked then, and counted after its upload.
+- **Compression.** Decompressed bytes count against the body budget chunk by chunk, so a small body cannot expand past it.
