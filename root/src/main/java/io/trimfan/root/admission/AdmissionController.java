@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.root.admission.QueueMonitor.Delay;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses the excess under overload, so that the other requests finish in time. Thread-safe.
  *
- * <p>A {@link QueueMonitor} measures the queueing delay at the root's lanes, at the store, at each partition and of whole
+ * <p>A {@link QueueMonitor} measures the queueing delay of uploads, at the root's lanes, at the store, at each partition and of whole
  * responses. Overload begins when one of them is long and keeps growing. A dead stage gives no samples, a slow one a
  * constant delay, and a stalled connection too few samples to move a median, so none of those causes a refusal.
  *
@@ -44,6 +46,7 @@ public final class AdmissionController {
 
     private final LongSupplier clock;
     private final RowMemory rowMemory;
+    private final QueueMonitor uploadQueue = new QueueMonitor(/* measuresWait= */ false);
     private final QueueMonitor laneQueue = new QueueMonitor(/* measuresWait= */ true);
     private final QueueMonitor storeQueue = new QueueMonitor(/* measuresWait= */ false);
     private final QueueMonitor responseQueue = new QueueMonitor(/* measuresWait= */ false);
@@ -51,6 +54,13 @@ public final class AdmissionController {
 
     @GuardedBy("this")
     private ResponseWindow window;
+
+    /** The permits that were granted under overload and have not started, oldest first. Each has the mean cost. */
+    @GuardedBy("this")
+    private final SequencedSet<RequestPermit> uploads = new LinkedHashSet<>();
+
+    @GuardedBy("this")
+    private double timeoutNanos;
 
     @GuardedBy("this")
     private int activeCount;
@@ -78,9 +88,19 @@ public final class AdmissionController {
         window = new ResponseWindow(clock.getAsLong());
     }
 
-    /** Returns null at the limit. The permit holds nothing until it starts, so a stalled upload affects no other call. */
-    public @Nullable RequestPermit tryAdmit() {
-        return checkLimit() ? new RequestPermit(this, rowMemory) : null;
+    /** Returns null at the limit. An upload counts only under overload and for one timeout, since a client can stall it. */
+    public synchronized @Nullable RequestPermit tryAdmit() {
+        while (!uploads.isEmpty() && getNanoTime() - uploads.getFirst().getAdmissionNanos() > timeoutNanos) {
+            uploads.removeFirst();
+        }
+        if (!checkLimit(uploads.size() * meanCost)) {
+            return null;
+        }
+        RequestPermit permit = new RequestPermit(this, rowMemory);
+        if (isOverloaded()) {
+            uploads.add(permit);
+        }
+        return permit;
     }
 
     /** Returns the monitor for the answers of all leaves of {@code partition}. */
@@ -106,11 +126,21 @@ public final class AdmissionController {
         return clock.getAsLong();
     }
 
-    synchronized boolean tryStartRequest(long cost) {
-        if (!checkLimit()) {
+    synchronized void finishUpload(RequestPermit permit) {
+        uploads.remove(permit);
+    }
+
+    /** A root that is short of CPU reads bodies late, so {@code uploadNanos} can be queueing delay too. */
+    synchronized boolean tryStartRequest(long cost, long uploadNanos, boolean expired) {
+        if (expired) {
+            uploadQueue.recordExpiry(uploadNanos);
+        } else {
+            uploadQueue.recordLatency(uploadNanos);
+        }
+        if (!checkLimit(0)) {
             return false;
         }
-        lone = activeCount == 0;
+        lone = activeCount == 0 && uploads.isEmpty() && !expired;
         activeCount++;
         activeCost += cost;
         return true;
@@ -131,8 +161,8 @@ public final class AdmissionController {
         }
     }
 
-    private synchronized boolean checkLimit() {
-        if (activeCost >= costLimit) {
+    private synchronized boolean checkLimit(double uploadCost) {
+        if (activeCost + uploadCost >= costLimit) {
             lastRefusalNanos = getNanoTime();
             return false;
         }
@@ -144,12 +174,13 @@ public final class AdmissionController {
 
     @GuardedBy("this")
     private void closeWindow(long nowNanos) {
-        double targetNanos = TARGET_DELAY_SHARE * window.getTimeoutNanos();
-        double overloadNanos = OVERLOAD_DELAY_SHARE * window.getTimeoutNanos();
+        timeoutNanos = window.getTimeoutNanos();
+        double targetNanos = TARGET_DELAY_SHARE * timeoutNanos;
+        double overloadNanos = OVERLOAD_DELAY_SHARE * timeoutNanos;
         double maxDelayNanos = 0;
         boolean growing = false;
-        for (QueueMonitor queue :
-                Iterables.concat(List.of(laneQueue, storeQueue, responseQueue), partitionQueues.values())) {
+        for (QueueMonitor queue : Iterables.concat(
+                List.of(uploadQueue, laneQueue, storeQueue, responseQueue), partitionQueues.values())) {
             Delay delay = queue.closeWindow(window, targetNanos, isOverloaded());
             maxDelayNanos = Math.max(maxDelayNanos, delay.nanos());
             // While every response is complete, a brief rise may be a random burst that will pass.

@@ -45,12 +45,17 @@ public final class RequestPermit implements Permit {
         int candidateCount = query.candidateIds().length;
         // Both bytes and CPU time are about proportional to the number of scores.
         long cost = (long) (candidateCount + FRAME_COST) * Math.max(1, partitionCount);
+        long nowNanos = controller.getNanoTime();
+        long uploadNanos = nowNanos - admissionNanos;
+        long timeoutNanos = query.timeout().toNanos();
+        controller.finishUpload(this);
         Reservation memory = rowMemory.reserveEstimate(catalog, candidateCount, partitionCount);
-        if (!controller.tryStartRequest(cost)) {
+        if (!controller.tryStartRequest(cost, uploadNanos, uploadNanos >= timeoutNanos)) {
             memory.close();
             throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "the root is overloaded; retry later");
         }
-        share = new Share(controller.getNanoTime(), query.timeout().toNanos(), cost, partitionCount, memory);
+        // One stalled upload must not dominate the mean latency.
+        share = new Share(nowNanos - Math.min(uploadNanos, timeoutNanos), timeoutNanos, cost, partitionCount, memory);
     }
 
     /** Records how long one of the request's tasks waited for its lane after it was due. */
@@ -69,6 +74,8 @@ public final class RequestPermit implements Permit {
             share.memory.close();
             controller.finishRequest(share, maxLaneWaitNanos, complete);
             share = null;
+        } else {
+            controller.finishUpload(this);
         }
     }
 

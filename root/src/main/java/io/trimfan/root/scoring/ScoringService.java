@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the client API needs from a root. Thread-safe; no method blocks. */
 public interface ScoringService {
-    /** Returns null under overload. The request's deadline runs from this call, but it counts only from {@link #score}. */
+    /** Returns null under overload. The request's deadline runs from this call. */
     @Nullable
     Permit tryAdmit();
 

@@ -10,6 +10,7 @@ import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,7 +69,6 @@ class AdmissionControllerTest {
         offerLoad(500, 1000);
         for (int index = 1; index <= 100; index++) {
             RequestPermit permit = startRequest();
-            controller.tryAdmit();
             nowNanos += TIMEOUT_NANOS;
             // The link is still carrying earlier frames.
             partition.recordLatency(index * TIMEOUT_NANOS);
@@ -87,6 +87,40 @@ class AdmissionControllerTest {
                 .doesNotContainNull();
 
         assertThat(offerLoad(500, 1000)).isEqualTo(new Outcome(500, 0));
+    }
+
+    @Test
+    void stalledUploadsDoNotProlongOverload() {
+        offerLoad(2000, 1000);
+        nowNanos += TIMEOUT_NANOS;
+        queue.forEach(RequestPermit::release);
+        queue.clear();
+        assertThat(Stream.generate(controller::tryAdmit).limit(200)).containsNull();
+
+        offerLoad(500, 1500);
+        assertThat(offerLoad(500, 1000)).isEqualTo(new Outcome(500, 0));
+    }
+
+    /** The root reads each call's headers at once, and one body per millisecond. */
+    @Test
+    void queueOfUnreadBodiesIsOverload() {
+        int timelyCount = 0;
+        for (int millis = 0; millis < 3000; millis++) {
+            Stream.generate(controller::tryAdmit)
+                    .limit(2)
+                    .filter(Objects::nonNull)
+                    .forEach(queue::add);
+            nowNanos += MILLISECONDS.toNanos(1);
+            RequestPermit permit = queue.poll();
+            if (permit != null) {
+                boolean timely = nowNanos - permit.getAdmissionNanos() < TIMEOUT_NANOS;
+                permit.start(QUERY, 40, Catalog.EMPTY);
+                permit.release(timely);
+                timelyCount += timely && millis >= 1000 ? 1 : 0;
+            }
+        }
+
+        assertThat(timelyCount).isGreaterThan(2 * CAPACITY_PER_SECOND * 9 / 10);
     }
 
     @Test
@@ -122,10 +156,12 @@ class AdmissionControllerTest {
         int refusedCount = 0;
         for (long millis = 1; millis <= durationMillis; millis++) {
             for (; offeredCount < millis * requestsPerSecond / 1000; offeredCount++) {
-                if (controller.tryAdmit() == null) {
+                RequestPermit permit = controller.tryAdmit();
+                if (permit == null) {
                     refusedCount++;
                 } else {
-                    queue.add(startRequest());
+                    permit.start(QUERY, 40, Catalog.EMPTY);
+                    queue.add(permit);
                 }
             }
             nowNanos += MILLISECONDS.toNanos(1000) / CAPACITY_PER_SECOND;

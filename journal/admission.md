@@ -1,0 +1,47 @@
+# Admission by queueing delay
+
+## Problem
+
+The earlier controller (hedging-and-admission.md) had 24 constants in three classes. It judged latency against at least
+120 ms, so at deadlines of 102 ms or less it never saw overload: six new rows of `SaturatedLinkTest` at 40, 80 and 102 ms
+completed no request. It also turned ejection off under overload. `AdmissionController` explains the replacement.
+
+The hard part is that a saturated partition and a paused one both miss every deadline. Only late answers tell them apart, so
+each stage records those too. A constantly slow partition answers late as well, so the delay must also be growing.
+
+## Results
+
+Simulated, with a capacity of 400 requests per second and one seed. The goodput is 99.9% complete over 10 s. Each cell is the
+worst second after the first at twice the goodput, in percent of the goodput.
+
+| Bottleneck | 40 ms | 80 ms | 120 ms | 250 ms | 500 ms |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Root CPU | 118 | 116 | 113 | 102 | 102 |
+| Link, one queue | 130 | 110 | 103 | 101 | 89 |
+| Link, fair queuing | 160 | 136 | 122 | 109 | 101 |
+| Store | 141 | 110 | 102 | 99 | 99 |
+| All leaves | 157 | 113 | 102 | 101 | 103 |
+| One partition | 158 | 122 | 113 | 102 | 103 |
+
+A paused leaf changes these by at most 3 points, unless its partition is the bottleneck, whose capacity then halves. At 1.1
+times the capacity, single seconds fall to 59% at long deadlines, while a slowly growing queue is detected and drained.
+
+With one connection stalled for 200 to 600 ms four times a second, 90% of the goodput caused no refusal in 23 of the 30 cases.
+The other seven, all bound by CPU, refused 0.5 to 3%. `OverloadTest` requires none at 75%.
+
+On real processes there is no usable goodput yet. One root and 28 leaves, at 2,500 requests per second and 80 ms, refused
+from the first second on and recovered within one, but completed only 11 to 312 per second. Other work kept the machine's
+load average near 80 on 32 cores.
+
+## What failed
+
+| Step | Result |
+| --- | --- |
+| A window's mean latency | One stalled connection moved it: refusals below the goodput in 19 of 30 cases. The median, with growth counted only above the target, left 2 of 28, at a capacity of 200. |
+| Learning the base latency only at the minimum limit | After a link slowed down, 18 ms of service time passed for queueing, and fair queuing fell to 65 to 78% of the link. Any request that overlaps with no other now resets it. |
+| A target of 25% or 20% of the timeout | One queue at 25 per second fell to 72%, or fair queuing at 50 per second to 74%. 22% is a compromise. |
+| Counting growth across flat or empty windows | 8 of 3,000 fault schedules had a refusal. Consecutive windows only left 1 of 6,000, a jump that no queue can make. |
+| Three growing windows always suffice | A random burst at 75% of the goodput was refused, although every response was complete. |
+| Six growing windows while responses are complete | At 1.1 times the capacity, whole seconds completed nothing. Six windows above the target suffice instead. |
+| Hedging any replica that is silent for a fifth of the timeout | A link of 25 per second fell below its test's limit. Silence now has to exceed the replica's own hedge delay. |
+| Ignoring a request until its body is decoded | It passed every simulation. A real root that was short of CPU read bodies after their deadline, answered them in 1 ms, and refused nothing for 3 s. Uploads are now a stage, and count under overload. |
