@@ -16,6 +16,7 @@
     <module>store</module>
     <module>ingest</module>
     <module>api</module>
+    <module>client</module>
     <module>leaf</module>
     <module>root</module>
     <module>launcher</module>

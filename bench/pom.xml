@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.trimfan</groupId>
-      <artifactId>trimfan-api</artifactId>
+      <artifactId>trimfan-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -34,10 +34,6 @@
       <groupId>io.trimfan</groupId>
       <artifactId>trimfan-launcher</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-netty</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -1,16 +1,10 @@
-import io.grpc.ChannelCredentials;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
-import io.grpc.stub.MetadataUtils;
 import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.api.v1.MissingPartition;
 import io.trimfan.api.v1.PartitionResult;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
-import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.client.ScoringClient;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,19 +17,19 @@ import java.util.Map;
 import java.util.OptionalDouble;
 
 /**
- * Ranks candidates by a weighted mean of several models' scores. The argument is a root's HOST:PORT. Set TRIMFAN_TOKEN
- * if the root has credentials, and TRIMFAN_CA_CERTIFICATE if it has TLS.
+ * Ranks candidates by a weighted mean of several models' scores. Each argument is a HOST:PORT of roots. Set
+ * TRIMFAN_TOKEN if the roots have credentials, and TRIMFAN_CA_CERTIFICATE if they have TLS.
  */
 final class BlendScores {
     private static final Map<String, Double> MODEL_WEIGHTS = Map.of("click", 0.75, "share", 0.25);
-    // Generous, because the first call also connects. A feed service would use 120 ms on a warm channel.
+    // Generous, because the first call also connects. A feed service would use 120 ms on a warm client.
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private record RankedCandidate(long id, double score) {}
 
     static void main(String[] arguments) throws IOException {
-        if (arguments.length != 1) {
-            throw new IllegalArgumentException("expected one argument: HOST:PORT");
+        if (arguments.length == 0) {
+            throw new IllegalArgumentException("expected at least one HOST:PORT");
         }
         ScoreRequest request = ScoreRequest.newBuilder()
                 .setUserId(42)
@@ -47,27 +41,22 @@ final class BlendScores {
                         "author_affinity",
                         FeatureColumn.newBuilder().addAllFloats(List.of(0.9f, 0.1f, 0.5f)).build())
                 .build();
-        ManagedChannel channel = openChannel(arguments[0]);
-        try {
-            printRanking(request, ScoringGrpc.newBlockingStub(channel).withDeadlineAfter(TIMEOUT).score(request));
-        } finally {
-            channel.shutdownNow();
+        try (ScoringClient client = createClient(List.of(arguments))) {
+            printRanking(request, client.score(request).join());
         }
     }
 
-    private static ManagedChannel openChannel(String target) throws IOException {
+    private static ScoringClient createClient(List<String> targets) throws IOException {
+        ScoringClient.Builder builder = ScoringClient.builder(targets);
         String caCertificate = System.getenv("TRIMFAN_CA_CERTIFICATE");
-        ChannelCredentials credentials = caCertificate == null
-                ? InsecureChannelCredentials.create()
-                : TlsChannelCredentials.newBuilder().trustManager(new File(caCertificate)).build();
-        Metadata headers = new Metadata();
+        if (caCertificate != null) {
+            builder.credentials(TlsChannelCredentials.newBuilder().trustManager(new File(caCertificate)).build());
+        }
         String token = System.getenv("TRIMFAN_TOKEN");
         if (token != null) {
-            headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
+            builder.token(token);
         }
-        return Grpc.newChannelBuilder(target, credentials)
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
-                .build();
+        return builder.build();
     }
 
     private static void printRanking(ScoreRequest request, ScoreResponse response) {

@@ -1,6 +1,7 @@
 """Ranks candidates by a weighted mean of several models' scores.
 
-Usage: python blend_scores.py HOST:PORT
+Usage: python blend_scores.py TARGET
+TARGET is NAME:PORT for a DNS name with an address for each root, or ipv4:ADDRESS:PORT,ADDRESS:PORT.
 Set TRIMFAN_TOKEN if the root has credentials, and TRIMFAN_CA_CERTIFICATE if it has TLS.
 """
 
@@ -19,9 +20,20 @@ TIMEOUT_SECONDS = 10
 
 
 def open_channel(target: str) -> grpc.Channel:
+    options = [
+        ("grpc.service_config", Path(__file__).with_name("service_config.json").read_text()),
+        # Pings find a paused or unreachable root. gRPC for Python cannot hedge, so calls fail until then.
+        ("grpc.keepalive_time_ms", 200),
+        ("grpc.keepalive_timeout_ms", 500),
+        ("grpc.http2.ping_timeout_ms", 500),
+        ("grpc.http2.max_pings_without_data", 0),
+        # By default, a restarted root stays unused for up to 2 minutes.
+        ("grpc.max_reconnect_backoff_ms", 1000),
+        ("grpc.max_receive_message_length", -1),
+    ]
     if ca_certificate := os.environ.get("TRIMFAN_CA_CERTIFICATE"):
-        return grpc.secure_channel(target, grpc.ssl_channel_credentials(Path(ca_certificate).read_bytes()))
-    return grpc.insecure_channel(target)
+        return grpc.secure_channel(target, grpc.ssl_channel_credentials(Path(ca_certificate).read_bytes()), options)
+    return grpc.insecure_channel(target, options)
 
 
 def blend_scores(response: ScoreResponse, index: int) -> float | None:

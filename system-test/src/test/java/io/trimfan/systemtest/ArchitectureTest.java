@@ -23,6 +23,7 @@ class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
             core      | core
             api       | api
+            client    | api
             model     | core
             node      | core
             store     | core
@@ -32,7 +33,7 @@ class ArchitectureTest {
             launcher  | core node registry store
             leaf      | core node registry transport model
             root      | core node registry transport store api
-            bench     | core node registry store api model launcher
+            bench     | core node registry store api client model launcher
             """)
     void moduleUsesOnlyItsAllowedDependencies(String module, String allowedModules) {
         String[] allowedPackages = Pattern.compile(" ")

@@ -11,6 +11,7 @@ import java.util.TreeMap;
  * thread-safe.
  *
  * @param examples a description of one violation of each kind
+ * @param clientCounters the client library's hedges and retries
  * @param requiredBytesByPartition the required bytes of the requests that each partition answered
  * @param scoreCountByLeaf the scores that responses attributed to each leaf
  * @param secondsByRollback from the start of each rollback to the last response from a version that it withdrew
@@ -22,6 +23,7 @@ public record Tally(
         Map<String, Long> failureStatuses,
         Map<String, Long> missingReasons,
         Map<String, Long> unscoredReasons,
+        Map<String, Long> clientCounters,
         Map<String, Long> requiredBytesByPartition,
         Map<String, Long> scoreCountByLeaf,
         Map<String, Double> secondsByRollback) {
@@ -29,6 +31,7 @@ public record Tally(
     public static Tally createEmpty() {
         return new Tally(
                 new ArrayList<>(),
+                new TreeMap<>(),
                 new TreeMap<>(),
                 new TreeMap<>(),
                 new TreeMap<>(),
@@ -46,6 +49,7 @@ public record Tally(
         addCounts(failureStatuses, other.failureStatuses);
         addCounts(missingReasons, other.missingReasons);
         addCounts(unscoredReasons, other.unscoredReasons);
+        addCounts(clientCounters, other.clientCounters);
         addCounts(requiredBytesByPartition, other.requiredBytesByPartition);
         addCounts(scoreCountByLeaf, other.scoreCountByLeaf);
         other.secondsByRollback.forEach((rollback, seconds) -> secondsByRollback.merge(rollback, seconds, Math::max));

@@ -6,15 +6,16 @@ import io.trimfan.core.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** Reads a response as its digest. It reuses one buffer, so each connection has its own instance. */
+/** Reads a response as its digest. Thread-safe. */
 final class DigestMarshaller implements MethodDescriptor.Marshaller<ResponseDigest> {
-    private byte[] buffer = new byte[0];
+    private static final ThreadLocal<byte[]> BUFFERS = ThreadLocal.withInitial(() -> new byte[0]);
 
     @Override
     public ResponseDigest parse(InputStream stream) {
         try {
             // gRPC's stream of an uncompressed message knows its length.
-            buffer = Bytes.ensureCapacity(buffer, stream.available());
+            byte[] buffer = Bytes.ensureCapacity(BUFFERS.get(), stream.available());
+            BUFFERS.set(buffer);
             return ResponseDigest.parse(buffer, stream.readNBytes(buffer, 0, buffer.length));
         } catch (IOException e) {
             throw Status.INTERNAL

@@ -2,16 +2,15 @@ package io.trimfan.bench.driver;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import com.google.common.net.HostAndPort;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.trimfan.bench.workload.Workload;
+import io.trimfan.client.ClientCounts;
 import io.trimfan.launcher.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 
 /**
  * Runs a {@link LoadDriver} in a JVM of its own, so that the garbage and the JIT work of loading, updating and checking
@@ -20,6 +19,9 @@ import java.util.List;
 public final class DriverProcess implements AutoCloseable {
     private static final int CORES_PER_EVENT_LOOP = 4;
     private static final int MAX_EVENT_LOOPS = 8;
+
+    /** {@code seconds} of traffic followed the warm-up. */
+    public record TrafficSummary(double seconds, ClientCounts counts) {}
 
     private record Job(DrivePlan plan, ClusterFile cluster, String logFile) {}
 
@@ -32,7 +34,7 @@ public final class DriverProcess implements AutoCloseable {
     }
 
     /** The child's side of the constructor, {@link #prepareTrial} and {@link #sendTraffic}. */
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, InterruptedException {
         int threadCount =
                 Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS);
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
@@ -41,18 +43,22 @@ public final class DriverProcess implements AutoCloseable {
         ChildProcess.sendReply("idle");
         while (true) {
             Job job = ChildProcess.readCommand(Job.class);
-            List<HostAndPort> roots =
-                    job.cluster().roots().stream().map(HostAndPort::fromString).toList();
-            double seconds;
+            TrafficSummary summary;
             try (LoadDriver driver = new LoadDriver(
-                    job.plan(), roots, job.cluster().loadCredentials(), eventLoops, Path.of(job.logFile()))) {
+                    job.plan(),
+                    job.cluster().roots(),
+                    job.cluster().loadCredentials(),
+                    eventLoops,
+                    Path.of(job.logFile()))) {
                 driver.waitUntilConnected();
                 // Promotes the long-lived objects now, so that no young collection under load copies them.
                 System.gc();
                 ChildProcess.sendReply("connected");
-                seconds = driver.sendTraffic(ChildProcess.readCommand(Double.class));
+                double seconds = driver.sendTraffic(ChildProcess.readCommand(Double.class));
+                driver.waitForResponses();
+                summary = new TrafficSummary(seconds, driver.getClientCounts());
             }
-            ChildProcess.sendReply(seconds);
+            ChildProcess.sendReply(summary);
         }
     }
 
@@ -68,14 +74,10 @@ public final class DriverProcess implements AutoCloseable {
         runCommand(new Job(plan, cluster, logFile.toString()));
     }
 
-    /**
-     * Runs the prepared trial with its warm-up ending at {@code origin}, until its log is complete.
-     *
-     * @return the seconds of traffic after the warm-up
-     */
-    public double sendTraffic(double origin) {
+    /** Runs the prepared trial with its warm-up ending at {@code origin}, and returns once its log is complete. */
+    public TrafficSummary sendTraffic(double origin) {
         process.sendCommand(origin);
-        return process.readReply(Double.class);
+        return process.readReply(TrafficSummary.class);
     }
 
     private void runCommand(Object command) {

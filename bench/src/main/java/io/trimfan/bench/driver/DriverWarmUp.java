@@ -30,7 +30,7 @@ final class DriverWarmUp {
 
     private DriverWarmUp() {}
 
-    static void warmUp(Workload workload, EventLoopGroup eventLoops) throws IOException {
+    static void warmUp(Workload workload, EventLoopGroup eventLoops) throws IOException, InterruptedException {
         ScoreResponse response = createResponse(workload);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         Server server = NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))
@@ -55,7 +55,8 @@ final class DriverWarmUp {
                 })
                 .build()
                 .start();
-        List<HostAndPort> roots = List.of(HostAndPort.fromParts(loopback.getHostAddress(), server.getPort()));
+        List<String> roots = List.of(HostAndPort.fromParts(loopback.getHostAddress(), server.getPort())
+                .toString());
         double deadline = BenchClock.getSeconds()
                 + Math.min(MAX_SECONDS, workload.traffic().warmupSeconds());
         try (LoadDriver driver = new LoadDriver(

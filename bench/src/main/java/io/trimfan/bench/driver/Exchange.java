@@ -33,7 +33,7 @@ public record Exchange(
             output.writeFixed32NoTag(checksum.crc());
         }
         output.writeBytesNoTag(digest.strippedResponse());
-        output.writeBoolNoTag(digest.hasMissingPartition());
+        output.writeBoolNoTag(digest.complete());
     }
 
     static Exchange readFrom(CodedInputStream input) throws IOException {

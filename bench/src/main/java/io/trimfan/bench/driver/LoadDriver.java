@@ -3,13 +3,15 @@ package io.trimfan.bench.driver;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedRequest;
 import io.trimfan.bench.generator.RequestGenerator;
@@ -17,8 +19,15 @@ import io.trimfan.bench.generator.Seeds;
 import io.trimfan.bench.history.BenchClock;
 import io.trimfan.bench.workload.Traffic;
 import io.trimfan.bench.workload.Workload;
+import io.trimfan.client.Call;
+import io.trimfan.client.ClientCounts;
+import io.trimfan.client.ScoringClient;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.node.Credentials;
+import io.trimfan.node.Role;
+import io.trimfan.node.TlsFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -33,7 +42,10 @@ import java.util.random.RandomGenerator;
 /** Sends a plan's requests to the roots and logs every outcome. The calling thread only keeps the schedule. */
 final class LoadDriver implements AutoCloseable {
     private static final int MIN_CONNECTIONS_PER_ROOT = 4;
-    private static final double CONNECT_TIMEOUT_SECONDS = 30;
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+    private static final MethodDescriptor<byte[], ResponseDigest> METHOD = ScoringGrpc.getScoreMethod().toBuilder(
+                    new BytesMarshaller(), new DigestMarshaller())
+            .build();
     // Enough to tell one stall from an overload.
     private static final double MIN_TRIAL_SECONDS = 2;
     // A late response is incomplete, but its scores are still checked if it arrives within this time.
@@ -43,42 +55,64 @@ final class LoadDriver implements AutoCloseable {
     private final RequestGenerator generator;
     private final Map<Executor, RequestEncoder> encoderByEventLoop = new HashMap<>();
     private final RandomGenerator random;
+    private final Duration deadline;
     private final Duration timeout;
-    private final ListMultimap<HostAndPort, RootConnection> connectionsByRoot = LinkedListMultimap.create();
-    private final List<RootConnection> connections;
+    private final List<String> roots;
+    private final EventLoopGroup eventLoops;
+    private final ScoringClient client;
     private final ExchangeLog log;
     private final Semaphore endedCalls = new Semaphore(0);
     private final AtomicLong incompleteCount = new AtomicLong();
     private int openCallCount;
 
-    LoadDriver(
-            DrivePlan plan, List<HostAndPort> roots, Credentials credentials, EventLoopGroup eventLoops, Path logFile) {
+    LoadDriver(DrivePlan plan, List<String> roots, Credentials credentials, EventLoopGroup eventLoops, Path logFile) {
         this.plan = plan;
+        this.roots = roots;
+        this.eventLoops = eventLoops;
         Workload workload = plan.workload();
         generator = new RequestGenerator(workload);
         Dataset dataset = new Dataset(workload);
         eventLoops.forEach(eventLoop -> encoderByEventLoop.put(eventLoop, new RequestEncoder(dataset)));
         random = Seeds.createRandom(workload.seed(), "driver " + plan.driverIndex(), plan.trialIndex());
-        timeout = LATE_RESPONSE_TIMEOUT.plusMillis(workload.traffic().deadlineMillis());
-        for (HostAndPort root : roots) {
-            for (int index = 0; index < Math.max(MIN_CONNECTIONS_PER_ROOT, Iterables.size(eventLoops)); index++) {
-                connectionsByRoot.put(root, new RootConnection(root, credentials, eventLoops.next()));
-            }
-        }
-        connections = List.copyOf(connectionsByRoot.values());
+        deadline = Duration.ofMillis(workload.traffic().deadlineMillis());
+        timeout = deadline.plus(LATE_RESPONSE_TIMEOUT);
+        client = createClient(roots, credentials, eventLoops);
         log = new ExchangeLog(logFile);
     }
 
-    void waitUntilConnected() {
-        double deadline = BenchClock.getSeconds() + CONNECT_TIMEOUT_SECONDS;
-        connectionsByRoot.forEach((root, connection) -> {
-            while (!connection.isConnected()) {
-                if (BenchClock.getSeconds() > deadline) {
-                    throw new TrimfanException(TrimfanException.Code.UNAVAILABLE, "cannot connect to root %s", root);
-                }
-                BenchClock.sleepFor(0.01);
+    private static ScoringClient createClient(List<String> roots, Credentials credentials, EventLoopGroup eventLoops) {
+        ScoringClient.Builder builder = ScoringClient.builder(roots)
+                .connectionsPerRoot(Math.max(MIN_CONNECTIONS_PER_ROOT, Iterables.size(eventLoops)))
+                .scheduler(eventLoops)
+                .channelCustomizer(channel -> channel.eventLoopGroup(eventLoops).channelType(EpollSocketChannel.class));
+        if (credentials.isEnabled()) {
+            builder.token(credentials.getToken(Role.SCORE));
+        }
+        TlsFiles tls = credentials.getTls();
+        if (tls != null) {
+            try {
+                builder.credentials(TlsChannelCredentials.newBuilder()
+                        .trustManager(tls.caCertificate().toFile())
+                        .build());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        });
+        }
+        return builder.build();
+    }
+
+    void waitUntilConnected() throws InterruptedException {
+        if (!client.waitUntilReady(roots.size(), CONNECT_TIMEOUT)) {
+            throw new TrimfanException(
+                    TrimfanException.Code.UNAVAILABLE,
+                    "cannot connect to all of the roots %s; connected to %s",
+                    roots,
+                    client.getAvailableRoots());
+        }
+    }
+
+    ClientCounts getClientCounts() {
+        return client.getCounts();
     }
 
     /**
@@ -118,18 +152,18 @@ final class LoadDriver implements AutoCloseable {
 
     void sendRequest(double origin, double scheduledAt) {
         long number = random.nextLong();
-        RootConnection connection = connections.get(random.nextInt(connections.size()));
+        Executor eventLoop = eventLoops.next();
         openCallCount++;
-        connection.getEventLoop().execute(() -> startCall(connection, number, origin, scheduledAt));
+        eventLoop.execute(() -> startCall(eventLoop, number, origin, scheduledAt));
     }
 
-    private void startCall(RootConnection connection, long number, double origin, double scheduledAt) {
+    private void startCall(Executor eventLoop, long number, double origin, double scheduledAt) {
         double sendDelay = BenchClock.getSeconds() - origin - scheduledAt;
         BiConsumer<Status.Code, ResponseDigest> listener = (status, digest) -> {
             double latency = BenchClock.getSeconds() - origin - scheduledAt;
             log.addExchange(new Exchange(number, scheduledAt, sendDelay, latency, status, digest));
             boolean isLate = latency * 1000 > plan.workload().traffic().deadlineMillis();
-            if (scheduledAt >= 0 && (status != Status.Code.OK || isLate || digest.hasMissingPartition())) {
+            if (scheduledAt >= 0 && (status != Status.Code.OK || isLate || digest.isDegraded())) {
                 incompleteCount.incrementAndGet();
             }
             endedCalls.release();
@@ -140,8 +174,15 @@ final class LoadDriver implements AutoCloseable {
             return;
         }
         GeneratedRequest request = generator.generateRequest(number, generator.getPopularityEpoch(scheduledAt));
-        RequestEncoder encoder = requireNonNull(encoderByEventLoop.get(connection.getEventLoop()));
-        connection.sendRequest(encoder.encodeRequest(request), timeout, listener);
+        byte[] body = requireNonNull(encoderByEventLoop.get(eventLoop)).encodeRequest(request);
+        var _ = client.send(new Call<>(METHOD, body, new Metadata(), deadline, timeout, ResponseDigest::isDegraded))
+                .whenComplete((reply, failure) -> {
+                    if (failure == null) {
+                        listener.accept(Status.Code.OK, reply.response());
+                    } else {
+                        listener.accept(Status.fromThrowable(failure).getCode(), ResponseDigest.EMPTY);
+                    }
+                });
     }
 
     void waitForResponses() {
@@ -155,7 +196,7 @@ final class LoadDriver implements AutoCloseable {
     @Override
     public void close() {
         waitForResponses();
-        connections.forEach(RootConnection::close);
+        client.close();
         log.close();
     }
 }

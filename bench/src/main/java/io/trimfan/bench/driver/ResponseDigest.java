@@ -3,9 +3,11 @@ package io.trimfan.bench.driver;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import io.trimfan.api.v1.PartitionResult;
 import io.trimfan.api.v1.ScoreResponse;
+import io.trimfan.client.ScoringClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +19,9 @@ import java.util.zip.CRC32C;
  *
  * @param strippedResponse a serialized {@link ScoreResponse} without scores
  * @param checksums one per result, in order
- * @param hasMissingPartition for the driver, which does not parse {@code strippedResponse}
+ * @param complete what the response claims, so that the driver rarely has to parse {@code strippedResponse}
  */
-public record ResponseDigest(ByteString strippedResponse, List<ScoreChecksum> checksums, boolean hasMissingPartition) {
+public record ResponseDigest(ByteString strippedResponse, List<ScoreChecksum> checksums, boolean complete) {
     public static final ResponseDigest EMPTY = new ResponseDigest(ByteString.EMPTY, List.of(), false);
 
     /** The count and CRC32C of little-endian float32 scores. */
@@ -37,21 +39,32 @@ public record ResponseDigest(ByteString strippedResponse, List<ScoreChecksum> ch
         CodedOutputStream output = CodedOutputStream.newInstance(stripped);
         List<ScoreChecksum> checksums = new ArrayList<>();
         CodedInputStream input = CodedInputStream.newInstance(bytes, 0, length);
-        boolean hasMissingPartition = false;
+        boolean complete = false;
         while (!input.isAtEnd()) {
             int fieldStart = input.getTotalBytesRead();
             int tag = input.readTag();
             if (WireFormat.getTagFieldNumber(tag) == ScoreResponse.RESULTS_FIELD_NUMBER) {
                 checksums.add(stripResult(bytes, input, output));
             } else {
-                hasMissingPartition |=
-                        WireFormat.getTagFieldNumber(tag) == ScoreResponse.MISSING_PARTITIONS_FIELD_NUMBER;
-                input.skipField(tag);
+                if (WireFormat.getTagFieldNumber(tag) == ScoreResponse.COMPLETE_FIELD_NUMBER) {
+                    complete = input.readBool();
+                } else {
+                    input.skipField(tag);
+                }
                 output.writeRawBytes(bytes, fieldStart, input.getTotalBytesRead() - fieldStart);
             }
         }
         output.flush();
-        return new ResponseDigest(stripped.toByteString(), checksums, hasMissingPartition);
+        return new ResponseDigest(stripped.toByteString(), checksums, complete);
+    }
+
+    /** Returns whether the response lacks scores because of a failure. The checker reports an invalid one. */
+    boolean isDegraded() {
+        try {
+            return !complete && ScoringClient.isDegraded(ScoreResponse.parseFrom(strippedResponse));
+        } catch (InvalidProtocolBufferException _) {
+            return false;
+        }
     }
 
     private static ScoreChecksum stripResult(byte[] bytes, CodedInputStream input, CodedOutputStream output)

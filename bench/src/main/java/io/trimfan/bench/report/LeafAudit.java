@@ -26,7 +26,8 @@ final class LeafAudit {
     /*
      * A leaf's ratio divides by the required bytes of the requests first routed to it. Only the leaf knows which those
      * were, because a response names the replica that answered, which may have been a hedge. So the leaves' counters
-     * divide a partition's required bytes among its replicas, and the checker's own total caps their sum.
+     * divide a partition's required bytes among its replicas, and the checker's own total caps their sum. That
+     * total has each request once, so a request that the client hedged or retried adds only to the bytes sent.
      */
     private static final double MIN_MEAN_REQUIRED_BYTES = 1000;
 

@@ -46,6 +46,7 @@ public record Report(
         Map<String, Long> failureStatuses,
         Map<String, Long> missingReasons,
         Map<String, Long> unscoredReasons,
+        Map<String, Long> clientCounters,
         Map<String, Long> rootCounters,
         Map<String, Stage> rootStagesMs,
         List<Marker> events,

@@ -94,6 +94,7 @@ public final class ReportBuilder {
                 tally.failureStatuses(),
                 tally.missingReasons(),
                 tally.unscoredReasons(),
+                tally.clientCounters(),
                 rootCounters,
                 RootFigures.extractStages(measurements),
                 listMarkers(),

@@ -82,6 +82,13 @@ public final class ReportSummary {
                         report.rootCounters().getOrDefault("hedges", 0L),
                         report.rootCounters().getOrDefault("failovers", 0L),
                         report.signatureRejectionCount()));
+        lines.put(
+                "client",
+                formatText(
+                        "%,d hedges, %,d retries, %,d denied by the budget (with the warm-up)",
+                        report.clientCounters().getOrDefault("hedges", 0L),
+                        report.clientCounters().getOrDefault("retries", 0L),
+                        report.clientCounters().getOrDefault("denied", 0L)));
         if (!report.missingReasons().isEmpty()) {
             lines.put(
                     "missing",

@@ -27,7 +27,7 @@ public record DriverResult(
         int driverCount,
         Tally tally,
         @Nullable Observation observation) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     public DriverResult {
         if (formatVersion != FORMAT_VERSION) {

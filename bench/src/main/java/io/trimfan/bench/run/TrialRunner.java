@@ -10,9 +10,11 @@ import io.trimfan.bench.report.Observation;
 import io.trimfan.bench.report.Report;
 import io.trimfan.bench.workload.Traffic;
 import io.trimfan.bench.workload.Workload;
+import io.trimfan.client.ClientCounts;
 import io.trimfan.launcher.ClusterFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class TrialRunner implements AutoCloseable {
     private final TemporaryDirectory directory = new TemporaryDirectory();
     private final Path logFile = directory.getPath().resolve("exchanges.log");
     private final Consumer<String> progressListener;
+    private ClientCounts clientCounts = new ClientCounts(0, 0, 0, 0);
 
     /** Starts the driver, and returns once it has warmed up. */
     public TrialRunner(Workload workload, Consumer<String> progressListener) {
@@ -72,12 +75,23 @@ public final class TrialRunner implements AutoCloseable {
         Traffic traffic = plan.workload().traffic();
         progressListener.accept("Sending traffic for %.0f s after a warm-up of %.0f s"
                 .formatted(traffic.getDurationSeconds(), traffic.warmupSeconds()));
-        return driver.sendTraffic(origin);
+        DriverProcess.TrafficSummary summary = driver.sendTraffic(origin);
+        clientCounts = summary.counts();
+        return summary.seconds();
     }
 
     private Tally checkLog(Trial trial) {
         progressListener.accept("Checking every response");
-        return new Checker(trial).checkLog(logFile);
+        Tally tally = new Checker(trial).checkLog(logFile);
+        tally.clientCounters()
+                .putAll(Map.of(
+                        "hedges",
+                        clientCounts.hedgeCount(),
+                        "retries",
+                        clientCounts.retryCount(),
+                        "denied",
+                        clientCounts.deniedCount()));
+        return tally;
     }
 
     @Override

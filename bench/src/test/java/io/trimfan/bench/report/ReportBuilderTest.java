@@ -130,6 +130,16 @@ class ReportBuilderTest {
     }
 
     @Test
+    void requestsThatTheClientRepeatedCountAsExcessBytes() {
+        // To a leaf, a hedge through another root is a new request with required bytes of its own.
+        for (String leafId : List.of("p0-0", "p0-1")) {
+            trial.leafIntervals.add(
+                    new LeafInterval(leafId, "p0", 40, 41, FIFTH_OF_LEAF_BYTES, FIFTH_OF_LEAF_BYTES, 0));
+        }
+        assertViolation("received 1.2");
+    }
+
+    @Test
     void scoresThatALeafDidNotCountFail() {
         trial.tally.scoreCountByLeaf().merge("p0-1", 1L, Long::sum);
         assertViolation("more scores from [p0-1]");

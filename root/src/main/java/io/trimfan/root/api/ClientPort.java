@@ -43,9 +43,17 @@ final class ClientPort implements AutoCloseable {
 
     /** Starts listening on {@code address}. {@code routeBinder} adds the routes, and may schedule on the event loops. */
     ClientPort(HostAndPort address, @Nullable TlsFiles tls, BiConsumer<ServerBuilder, EventLoopGroup> routeBinder) {
+        this(address, tls, ConnectionAge.DEFAULT_MAX, routeBinder);
+    }
+
+    ClientPort(
+            HostAndPort address,
+            @Nullable TlsFiles tls,
+            Duration maxConnectionAge,
+            BiConsumer<ServerBuilder, EventLoopGroup> routeBinder) {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOPS);
         eventLoops = EventLoopGroups.newEventLoopGroup(threadCount, "api", /* useDaemonThreads= */ true);
-        ServerBuilder builder = createBuilder();
+        ServerBuilder builder = createBuilder(maxConnectionAge);
         InetSocketAddress socketAddress = new InetSocketAddress(address.getHost(), address.getPort());
         try {
             if (tls == null) {
@@ -70,7 +78,7 @@ final class ClientPort implements AutoCloseable {
         }
     }
 
-    private ServerBuilder createBuilder() {
+    private ServerBuilder createBuilder(Duration maxConnectionAge) {
         return Server.builder()
                 .workerGroup(eventLoops, /* shutdownOnStop= */ true)
                 .blockingTaskExecutor(BLOCKING_THREADS)
@@ -91,12 +99,13 @@ final class ClientPort implements AutoCloseable {
                 .errorHandler(new HttpErrorRenderer())
                 .childChannelPipelineCustomizer(pipeline -> {
                     connections.add(pipeline.channel());
+                    ConnectionAge.registerConnection(pipeline.channel(), maxConnectionAge);
                     listeners.add(pipeline.channel().parent());
                     UnsentResponses.registerConnection(pipeline.channel(), responseBudget);
                 })
                 .decorator((delegate, context, request) -> {
                     UnsentResponses.reserveCall(context);
-                    if (draining) {
+                    if (draining || ConnectionAge.isExpired(context)) {
                         var _ = context.initiateConnectionShutdown();
                     }
                     return delegate.serve(context, request);

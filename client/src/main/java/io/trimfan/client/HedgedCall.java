@@ -1,0 +1,209 @@
+package io.trimfan.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.SynchronizationContext;
+import io.trimfan.client.RetryPolicy.Reason;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one call. A further attempt starts when the others are slow, or when one fails in a way that another
+ * root may not. The first response that is not degraded wins, and the other attempts are cancelled.
+ */
+final class HedgedCall<Q, R> {
+    private static final Set<Status.Code> RETRYABLE_CODES =
+            Sets.immutableEnumSet(Status.Code.UNAVAILABLE, Status.Code.RESOURCE_EXHAUSTED, Status.Code.INTERNAL);
+    // A degraded response is returned this share of the deadline early, if nothing better has arrived.
+    private static final int FALLBACK_MARGIN_DIVISOR = 16;
+
+    private final class Attempt {
+        final RootConnection connection;
+        final long startNanos = System.nanoTime();
+        // Null once the attempt has ended.
+        @Nullable
+        ClientCall<Q, R> openCall;
+
+        Attempt(RootConnection connection) {
+            this.connection = connection;
+        }
+    }
+
+    private final Call<Q, R> call;
+    private final Metadata headers;
+    private final RootPool pool;
+    private final RetryPolicy policy;
+    private final ScheduledExecutorService scheduler;
+    private final Context context = Context.current();
+    private final long startNanos = System.nanoTime();
+    private final long deadlineNanos;
+    private final Deadline timeout;
+    private final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
+    private final SynchronizationContext serializer = new SynchronizationContext((_, failure) ->
+            result.completeExceptionally(Status.fromThrowable(failure).asRuntimeException()));
+
+    // Accessed only in serializer.
+    private final List<Attempt> attempts = new ArrayList<>();
+    private final List<Root> degradedRoots = new ArrayList<>();
+    private @Nullable Reply<R> fallback;
+    private SynchronizationContext.@Nullable ScheduledHandle timer;
+
+    HedgedCall(
+            Call<Q, R> call, Metadata headers, RootPool pool, RetryPolicy policy, ScheduledExecutorService scheduler) {
+        this.call = call;
+        this.headers = headers;
+        this.pool = pool;
+        this.policy = policy;
+        this.scheduler = scheduler;
+        timeout = Deadline.after(call.timeout().toNanos(), NANOSECONDS);
+        Deadline inherited = context.getDeadline();
+        deadlineNanos = Math.clamp(
+                inherited == null ? Long.MAX_VALUE : inherited.timeRemaining(NANOSECONDS),
+                0,
+                call.deadline().toNanos());
+    }
+
+    CompletableFuture<Reply<R>> start() {
+        policy.recordRequest();
+        var _ = result.whenComplete((_, _) -> serializer.execute(this::cancelAttempts));
+        serializer.execute(() -> {
+            RootConnection connection = pool.selectConnection(List.of(), true);
+            if (connection == null) {
+                finishCall(Status.UNAVAILABLE.withDescription("no root is known, or the client is closed"));
+            } else {
+                startAttempt(connection);
+                scheduleHedge();
+            }
+        });
+        return result;
+    }
+
+    private void startAttempt(RootConnection connection) {
+        Attempt attempt = new Attempt(connection);
+        attempts.add(attempt);
+        context.run(() -> attempt.openCall = connection.startCall(
+                call,
+                headers,
+                timeout,
+                (status, response) -> serializer.execute(() -> finishAttempt(attempt, status, response))));
+    }
+
+    private void scheduleHedge() {
+        setTimer(policy.getHedgeDelayNanos(deadlineNanos), () -> {
+            listOpenAttempts().forEach(attempt -> attempt.connection.ejectIfSilentSince(attempt.startNanos));
+            if (hasTimeForAttempt()) {
+                tryAnotherAttempt(Reason.SLOW);
+                scheduleHedge();
+            }
+        });
+    }
+
+    /** A root needs some of the deadline to answer with anything. */
+    private boolean hasTimeForAttempt() {
+        return getElapsedNanos() < deadlineNanos - deadlineNanos / 4;
+    }
+
+    private void tryAnotherAttempt(Reason reason) {
+        if (attempts.size() < RetryPolicy.MAX_ATTEMPT_COUNT && hasTimeForAttempt()) {
+            RootConnection connection = pool.selectConnection(
+                    Lists.transform(attempts, attempt -> attempt.connection), reason != Reason.BAD_ANSWER);
+            if (connection != null && policy.tryAcquireAttempt(reason)) {
+                startAttempt(connection);
+            }
+        }
+    }
+
+    private void finishAttempt(Attempt attempt, Status status, @Nullable R response) {
+        attempt.openCall = null;
+        if (result.isDone()) {
+            return;
+        }
+        Root root = attempt.connection.getRoot();
+        if (status.isOk() && response != null) {
+            Duration delay = Duration.ofNanos(attempt == attempts.getFirst() ? 0 : attempt.startNanos - startNanos);
+            Reply<R> reply = new Reply<>(response, root.getAddress(), delay);
+            if (!call.degradedTest().test(response)) {
+                acceptReply(attempt, reply);
+                return;
+            }
+            degradedRoots.add(root);
+            fallback = reply;
+            long remainingNanos = deadlineNanos - deadlineNanos / FALLBACK_MARGIN_DIVISOR - getElapsedNanos();
+            setTimer(remainingNanos, () -> result.complete(reply));
+        } else if (!RETRYABLE_CODES.contains(status.getCode())) {
+            finishCall(status);
+            return;
+        }
+        // Refusals and degraded responses are quick, and must not make their root look fast.
+        root.recordLatency(deadlineNanos);
+        if (listOpenAttempts().isEmpty()) {
+            tryAnotherAttempt(status.getCode() == Status.Code.UNAVAILABLE ? Reason.UNAVAILABLE : Reason.BAD_ANSWER);
+        }
+        if (listOpenAttempts().isEmpty()) {
+            finishCall(status);
+        }
+    }
+
+    private void acceptReply(Attempt winner, Reply<R> reply) {
+        long now = System.nanoTime();
+        Root root = winner.connection.getRoot();
+        root.recordLatency(now - winner.startNanos);
+        policy.recordLatency(now - winner.startNanos);
+        degradedRoots.forEach(Root::addStrike);
+        root.clearStrikes();
+        for (Attempt loser : listOpenAttempts()) {
+            if (loser.startNanos - winner.startNanos < 0) {
+                loser.connection.getRoot().recordLatency(now - loser.startNanos);
+            }
+        }
+        result.complete(reply);
+    }
+
+    private void finishCall(Status status) {
+        if (fallback != null) {
+            result.complete(fallback);
+        } else {
+            Status failure = status.isOk() ? Status.INTERNAL.withDescription("the root sent no message") : status;
+            result.completeExceptionally(failure.asRuntimeException());
+        }
+    }
+
+    private void cancelAttempts() {
+        cancelTimer();
+        for (Attempt attempt : listOpenAttempts()) {
+            requireNonNull(attempt.openCall).cancel("the call has ended", null);
+        }
+    }
+
+    private void setTimer(long delayNanos, Runnable task) {
+        cancelTimer();
+        timer = serializer.schedule(task, delayNanos, NANOSECONDS, scheduler);
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+
+    private List<Attempt> listOpenAttempts() {
+        return attempts.stream().filter(attempt -> attempt.openCall != null).toList();
+    }
+
+    private long getElapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+}

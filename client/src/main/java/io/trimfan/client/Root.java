@@ -1,0 +1,94 @@
+package io.trimfan.client;
+
+import com.google.common.collect.Iterables;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** One root's connections, load and latency. Thread-safe. */
+final class Root {
+    // A root that is cut off from its leaves or its store passes health checks, and answers quickly but without scores.
+    private static final int STRIKES_FOR_EJECTION = 3;
+    private static final Duration EJECTION_DURATION = Duration.ofSeconds(1);
+
+    // Bounded, so that a root that was very slow once gets enough requests to correct its estimate.
+    private static final double MAX_LATENCY_RATIO = 8;
+
+    private final InetSocketAddress address;
+    private final List<RootConnection> connections;
+    private final LatencyEstimate latency = new LatencyEstimate();
+    private final AtomicInteger strikeCount = new AtomicInteger();
+    private volatile long ejectionEndNanos = System.nanoTime();
+
+    Root(InetSocketAddress address, int connectionCount, Function<Root, RootConnection> connectionFactory) {
+        this.address = address;
+        connections = Stream.generate(() -> connectionFactory.apply(this))
+                .limit(connectionCount)
+                .toList();
+        connections.forEach(RootConnection::connect);
+    }
+
+    InetSocketAddress getAddress() {
+        return address;
+    }
+
+    List<RootConnection> getConnections() {
+        return connections;
+    }
+
+    boolean hasConnection(Predicate<RootConnection> filter) {
+        return Iterables.any(connections, filter::test);
+    }
+
+    /** Returns the connection with the fewest open calls among those that pass {@code filter}, or else any. */
+    RootConnection selectConnection(Predicate<RootConnection> filter) {
+        int offset = ThreadLocalRandom.current().nextInt(connections.size());
+        RootConnection best = connections.get(offset);
+        int minCallCount = Integer.MAX_VALUE;
+        for (int index = 0; index < connections.size(); index++) {
+            RootConnection connection = connections.get((offset + index) % connections.size());
+            if (filter.test(connection) && connection.getOpenCallCount() < minCallCount) {
+                best = connection;
+                minCallCount = connection.getOpenCallCount();
+            }
+        }
+        return best;
+    }
+
+    /** Returns the open calls, multiplied by how many times slower than {@code other} this root is known to be. */
+    double computeCost(Root other) {
+        double callCount = 1;
+        for (RootConnection connection : connections) {
+            callCount += connection.getOpenCallCount();
+        }
+        long meanNanos = latency.getMeanNanos();
+        long otherNanos = other.latency.getMeanNanos();
+        return otherNanos == 0
+                ? callCount
+                : callCount * Math.clamp((double) meanNanos / otherNanos, 1, MAX_LATENCY_RATIO);
+    }
+
+    void recordLatency(long latencyNanos) {
+        latency.addSample(latencyNanos);
+    }
+
+    /** Records that this root's response was degraded, and another root's response to the same request was not. */
+    void addStrike() {
+        if (strikeCount.incrementAndGet() >= STRIKES_FOR_EJECTION) {
+            ejectionEndNanos = System.nanoTime() + EJECTION_DURATION.toNanos();
+        }
+    }
+
+    void clearStrikes() {
+        strikeCount.set(0);
+    }
+
+    boolean isEjected() {
+        return System.nanoTime() - ejectionEndNanos < 0;
+    }
+}

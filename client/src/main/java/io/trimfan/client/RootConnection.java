@@ -1,0 +1,199 @@
+package io.trimfan.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.util.concurrent.FutureCallback;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.ChannelOption;
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP/2 connection to a root. It is ejected when it closes, fails a call or falls silent, and returns when it
+ * answers a health check. That check waits in line behind whatever stalled, so it ends with the stall. Thread-safe.
+ */
+final class RootConnection {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+    private static final int FLOW_CONTROL_WINDOW = 16 << 20;
+
+    private final Root root;
+    private final ScheduledExecutorService scheduler;
+    private final ManagedChannel channel;
+    private final AtomicInteger openCallCount = new AtomicInteger();
+    // While this is true, exactly one health check is in progress or scheduled.
+    private final AtomicBoolean ejected = new AtomicBoolean(true);
+    private volatile boolean unreachable;
+    private volatile long lastResponseNanos = System.nanoTime();
+
+    RootConnection(
+            Root root,
+            ChannelCredentials credentials,
+            Consumer<NettyChannelBuilder> customizer,
+            ScheduledExecutorService scheduler) {
+        this.root = root;
+        this.scheduler = scheduler;
+        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(root.getAddress(), credentials)
+                .directExecutor()
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) PROBE_TIMEOUT.toMillis())
+                .flowControlWindow(FLOW_CONTROL_WINDOW)
+                .maxInboundMessageSize(Integer.MAX_VALUE);
+        customizer.accept(builder);
+        channel = builder.build();
+    }
+
+    /** Call once. */
+    void connect() {
+        watchState();
+        sendProbe();
+    }
+
+    Root getRoot() {
+        return root;
+    }
+
+    boolean isAvailable() {
+        return !ejected.get();
+    }
+
+    /** Returns whether the last health check failed, as opposed to being unanswered so far. */
+    boolean isUnreachable() {
+        return unreachable;
+    }
+
+    int getOpenCallCount() {
+        return openCallCount.get();
+    }
+
+    /** Starts a call. {@code listener} gets its status once, with the response if there was one. */
+    <Q, R> ClientCall<Q, R> startCall(
+            Call<Q, R> call, Metadata headers, Deadline deadline, BiConsumer<Status, @Nullable R> listener) {
+        ClientCall<Q, R> attempt = channel.newCall(call.method(), CallOptions.DEFAULT.withDeadline(deadline));
+        // gRPC takes ownership of the headers.
+        Metadata copy = new Metadata();
+        copy.merge(headers);
+        openCallCount.incrementAndGet();
+        attempt.start(
+                new ClientCall.Listener<>() {
+                    private @Nullable R response;
+
+                    @Override
+                    public void onMessage(R message) {
+                        response = message;
+                    }
+
+                    @Override
+                    public void onClose(Status status, Metadata trailers) {
+                        openCallCount.decrementAndGet();
+                        if (status.isOk() || status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+                            lastResponseNanos = System.nanoTime();
+                        } else if (status.getCode() == Status.Code.UNAVAILABLE) {
+                            eject();
+                        }
+                        listener.accept(status, response);
+                    }
+                },
+                copy);
+        attempt.request(1);
+        attempt.sendMessage(call.request());
+        attempt.halfClose();
+        return attempt;
+    }
+
+    /** Ejects this connection unless it has delivered a response since {@code nanos}. */
+    void ejectIfSilentSince(long nanos) {
+        if (lastResponseNanos - nanos < 0) {
+            eject();
+        }
+    }
+
+    /** Closes the connection once its calls have ended. */
+    void drain() {
+        channel.shutdown();
+    }
+
+    void close() {
+        channel.shutdownNow();
+    }
+
+    private void eject() {
+        if (ejected.compareAndSet(false, true)) {
+            sendProbe();
+        }
+    }
+
+    // A root asks its clients to reconnect now and then. The health check pays for that, and not a request.
+    private void watchState() {
+        ConnectivityState state = channel.getState(false);
+        if (state != ConnectivityState.READY) {
+            eject();
+        }
+        if (state != ConnectivityState.SHUTDOWN) {
+            channel.notifyWhenStateChanged(state, this::watchState);
+        }
+    }
+
+    private void sendProbe() {
+        if (channel.isShutdown()) {
+            return;
+        }
+        // The caller's context may be cancelled long before the probe ends.
+        Context.ROOT.run(() -> Futures.addCallback(
+                HealthGrpc.newFutureStub(channel)
+                        .withDeadlineAfter(PROBE_TIMEOUT)
+                        .check(HealthCheckRequest.getDefaultInstance()),
+                new FutureCallback<>() {
+                    @Override
+                    public void onSuccess(HealthCheckResponse response) {
+                        boolean isServing = response.getStatus() == HealthCheckResponse.ServingStatus.SERVING;
+                        finishProbe(isServing ? Status.Code.OK : Status.Code.UNAVAILABLE);
+                    }
+
+                    @Override
+                    public void onFailure(Throwable failure) {
+                        finishProbe(Status.fromThrowable(failure).getCode());
+                    }
+                },
+                MoreExecutors.directExecutor()));
+    }
+
+    private void finishProbe(Status.Code code) {
+        // A proxy in front of the root may not pass health checks on.
+        unreachable = code != Status.Code.OK && code != Status.Code.UNIMPLEMENTED;
+        if (!unreachable) {
+            ejected.set(false);
+        } else if (!channel.isShutdown()) {
+            var _ = scheduler.schedule(() -> repeatProbe(code), PROBE_INTERVAL.toNanos(), NANOSECONDS);
+        }
+    }
+
+    private void repeatProbe(Status.Code lastCode) {
+        if (lastCode == Status.Code.DEADLINE_EXCEEDED) {
+            // After a partition or a power loss, a new connection works long before TCP retransmits on the old one.
+            channel.enterIdle();
+        } else {
+            // gRPC's own backoff grows to 2 minutes, for which a restarted root would stay unused.
+            channel.resetConnectBackoff();
+        }
+        sendProbe();
+    }
+}

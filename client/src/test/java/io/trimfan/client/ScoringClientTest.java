@@ -1,0 +1,282 @@
+package io.trimfan.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.trimfan.api.v1.ScoreRequest;
+import io.trimfan.api.v1.ScoreResponse;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Requests have a deadline of minutes, so their timers run only when a test fires them. */
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ScoringClientTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final ScoreRequest REQUEST =
+            ScoreRequest.newBuilder().setDeadlineMs(600_000).build();
+
+    /** Holds back every timer of more than a minute. */
+    private static final class ManualScheduler extends ScheduledThreadPoolExecutor {
+        final Queue<Runnable> timers = new ConcurrentLinkedQueue<>();
+
+        ManualScheduler() {
+            super(1);
+        }
+
+        @Override
+        public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+            if (unit.toMinutes(delay) >= 1) {
+                timers.add(task);
+            }
+            return super.schedule(task, delay, unit);
+        }
+
+        void fireTimers() {
+            for (int count = timers.size(); count > 0; count--) {
+                timers.remove().run();
+            }
+        }
+    }
+
+    @AutoClose
+    private final FakeRoot first = new FakeRoot("first");
+
+    @AutoClose
+    private final FakeRoot second = new FakeRoot("second");
+
+    @AutoClose("shutdownNow")
+    private final ManualScheduler scheduler = new ManualScheduler();
+
+    private final Set<InetSocketAddress> addresses = ConcurrentHashMap.newKeySet();
+
+    @AutoClose
+    private ScoringClient client;
+
+    @Test
+    void pausedRootCostsNoResponseAndReturnsWhenItResumes() {
+        connect(first, second);
+        first.paused = true;
+        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(1)).until(() -> {
+            assertThat(scoreWithHedge()).isEqualTo("second");
+            return client.getAvailableRoots().equals(Set.of(second.getAddress()));
+        });
+        await().atMost(TIMEOUT).until(() -> first.cancelledCount.get() == first.requestCount.get());
+        assertThat(client.getCounts().hedgeCount())
+                .isEqualTo(first.requestCount.get())
+                .isBetween(1L, 4L);
+        first.resume();
+        waitForResponseFrom("first");
+    }
+
+    @Test
+    void killedRootCostsNoResponseAndReturnsWhenItRestarts() {
+        connect(first, second);
+        first.paused = true;
+        List<CompletableFuture<ScoreResponse>> responses = new ArrayList<>();
+        while (first.requestCount.get() < 3) {
+            responses.add(sendAndWaitForArrival());
+        }
+        first.close();
+        Stream.generate(() -> client.score(REQUEST)).limit(10).forEach(responses::add);
+        assertThat(responses)
+                .allMatch(response -> response.join().getRequestId().equals("second"));
+        first.paused = false;
+        first.restart();
+        waitForResponseFrom("first");
+    }
+
+    @Test
+    void hedgeAvoidsTheStalledConnectionOfTheOnlyRoot() {
+        connect(first);
+        first.stallsNextRequest = true;
+        CompletableFuture<ScoreResponse> response = sendAndWaitForArrival();
+        // Another connection may still be connecting.
+        await().atMost(TIMEOUT).until(() -> {
+            scheduler.fireTimers();
+            return response.isDone();
+        });
+        assertThat(response.join().getComplete()).isTrue();
+        for (int count = 0; count < 50; count++) {
+            assertThat(client.score(REQUEST).join().getComplete()).isTrue();
+        }
+        await().atMost(TIMEOUT).until(() -> first.cancelledCount.get() >= 1);
+    }
+
+    @Test
+    void rootWithOpenCallsGetsFewerNewOnes() {
+        connect(first, second);
+        first.paused = true;
+        for (int count = 0; count < 200; count++) {
+            var _ = sendAndWaitForArrival();
+        }
+        // About 20 are expected, and 100 without balancing.
+        assertThat(first.requestCount.get()).isLessThan(60);
+    }
+
+    @Test
+    void refusalsAreRetriedOnAnotherRootWithinTheBudget() {
+        connect(first, second);
+        first.status = Status.RESOURCE_EXHAUSTED;
+        second.status = Status.RESOURCE_EXHAUSTED;
+        assertFailure(Status.Code.RESOURCE_EXHAUSTED);
+        assertThat(List.of(first.requestCount.get(), second.requestCount.get())).containsExactly(1, 1);
+        for (int count = 1; count < 500; count++) {
+            assertFailure(Status.Code.RESOURCE_EXHAUSTED);
+        }
+        assertThat(first.requestCount.get() + second.requestCount.get()).isEqualTo(500 + 16 + 10);
+        assertThat(client.getCounts()).isEqualTo(new ClientCounts(500, 0, 26, 474));
+
+        first.paused = true;
+        second.status = Status.OK;
+        while (client.getCounts().hedgeCount() == 0) {
+            assertThat(scoreWithHedge()).as("the reserve pays for a hedge").isEqualTo("second");
+        }
+    }
+
+    @Test
+    void badRequestIsNotRetried() {
+        connect(first, second);
+        first.status = Status.INVALID_ARGUMENT;
+        second.status = Status.INVALID_ARGUMENT;
+        assertFailure(Status.Code.INVALID_ARGUMENT);
+        assertThat(first.requestCount.get() + second.requestCount.get()).isEqualTo(1);
+    }
+
+    @Test
+    void rootThatAloneLacksPartitionsIsRetriedAndEjected() {
+        connect(first, second);
+        first.degraded = true;
+
+        while (client.getAvailableRoots().size() == 2) {
+            assertThat(client.score(REQUEST).join().getRequestId()).isEqualTo("second");
+        }
+        assertThat(first.requestCount.get()).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void degradedResponseIsReturnedIfNoRootHasABetterOne() {
+        connect(first, second);
+        first.degraded = true;
+        second.degraded = true;
+        for (int count = 0; count < 10; count++) {
+            assertThat(client.score(REQUEST).join().getMissingPartitionsCount()).isEqualTo(1);
+        }
+        assertThat(client.getAvailableRoots()).hasSize(2);
+    }
+
+    @Test
+    void degradedResponseIsReturnedAtTheDeadlineIfTheRetryIsSilent() {
+        connect(first, second);
+        first.degraded = true;
+        second.paused = true;
+        CompletableFuture<ScoreResponse> response = sendAndWaitForArrival();
+        await().atMost(TIMEOUT).until(() -> {
+            scheduler.fireTimers();
+            return response.isDone();
+        });
+        assertThat(response.join().getRequestId()).isEqualTo("first");
+    }
+
+    @Test
+    void addedRootGetsTrafficAndRemovedRootLosesIt() {
+        connect(first);
+        addresses.add(second.getAddress());
+        waitForResponseFrom("second");
+        addresses.remove(first.getAddress());
+        await().atMost(TIMEOUT).until(() -> client.getAvailableRoots().equals(Set.of(second.getAddress())));
+        assertThat(client.score(REQUEST).join().getRequestId()).isEqualTo("second");
+    }
+
+    @Test
+    void cancellingTheFutureCancelsTheCall() {
+        connect(first);
+        first.paused = true;
+        sendAndWaitForArrival().cancel(false);
+        await().atMost(TIMEOUT).until(() -> first.cancelledCount.get() == 1);
+    }
+
+    @Test
+    void callFailsAtItsDeadline() {
+        connect(first);
+        first.paused = true;
+        assertThatThrownBy(client.score(ScoreRequest.getDefaultInstance())::join)
+                .hasMessageContaining("DEADLINE_EXCEEDED");
+    }
+
+    @Test
+    void firstCallConnectsByHostAndPortAndSendsTheHeaders() {
+        InetSocketAddress address = first.getAddress();
+        client = ScoringClient.builder(
+                        List.of(HostAndPort.fromParts(address.getAddress().getHostAddress(), address.getPort())
+                                .toString()))
+                .token("secret")
+                .build();
+        Metadata.Key<String> traceparent = Metadata.Key.of("traceparent", Metadata.ASCII_STRING_MARSHALLER);
+        Metadata headers = new Metadata();
+        headers.put(traceparent, "parent");
+        assertThat(client.score(REQUEST, headers).join().getComplete()).isTrue();
+        assertThat(first.lastHeaders.getAll(FakeRoot.AUTHORIZATION)).containsExactly("Bearer secret");
+        assertThat(first.lastHeaders.get(traceparent)).isEqualTo("parent");
+        client.close();
+        assertFailure(Status.Code.UNAVAILABLE);
+        assertThatThrownBy(() -> ScoringClient.builder(List.of("roots"))).hasMessageContaining("'roots' has no port");
+    }
+
+    private void connect(FakeRoot... roots) {
+        Stream.of(roots).map(FakeRoot::getAddress).forEach(addresses::add);
+        client = ScoringClient.builder(() -> Set.copyOf(addresses))
+                .discoveryInterval(Duration.ofMillis(10))
+                .scheduler(scheduler)
+                .build();
+        await().atMost(TIMEOUT).until(() -> client.getAvailableRoots().size() == roots.length);
+    }
+
+    private CompletableFuture<ScoreResponse> sendAndWaitForArrival() {
+        int arrivedCount = first.requestCount.get() + second.requestCount.get();
+        CompletableFuture<ScoreResponse> response = client.score(REQUEST);
+        await().atMost(TIMEOUT)
+                .pollInterval(Duration.ofMillis(1))
+                .until(() -> first.requestCount.get() + second.requestCount.get() > arrivedCount);
+        return response;
+    }
+
+    /** Returns the name of the root that answered. The hedge's timer fires if {@code first} got the request. */
+    private String scoreWithHedge() {
+        int heldCount = first.requestCount.get();
+        CompletableFuture<ScoreResponse> response = sendAndWaitForArrival();
+        if (first.requestCount.get() > heldCount) {
+            scheduler.fireTimers();
+        }
+        return response.join().getRequestId();
+    }
+
+    private void waitForResponseFrom(String name) {
+        await().atMost(TIMEOUT)
+                .pollInterval(Duration.ofMillis(1))
+                .until(() -> client.score(REQUEST).join().getRequestId().equals(name));
+    }
+
+    private void assertFailure(Status.Code code) {
+        assertThatThrownBy(client.score(REQUEST)::join)
+                .cause()
+                .matches(failure -> Status.fromThrowable(failure).getCode() == code);
+    }
+}

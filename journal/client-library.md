@@ -1,0 +1,36 @@
+# Hiding a root's failure in the client
+
+## Problem
+
+On separate machines, a root that was paused for 3 s cost 157 responses, and one that was killed and restarted cost half of all
+traffic for 27 s: the driver sent each request to a random root and never tried another. Most other incomplete responses were late
+only at the driver, because the network delays single TCP connections by hundreds of milliseconds.
+
+## What grpc-java provides
+
+These options were judged from their specifications, and not measured.
+
+| Option | Why it does not suffice |
+| --- | --- |
+| `round_robin` with a retry policy | Covers a dead root. A paused root or a stalled connection gives no error to retry. |
+| The hedging policy | A hedge is picked like any call, so it can go to the stalled connection. Its delay is fixed, not a share of the request's deadline. Its throttle counts failures, so slow calls could all be sent twice, which breaks promise 4. |
+| Outlier detection | Needs failed calls over an interval, so it acts after the responses are lost. |
+| Keepalive pings | grpc-java sends at most one every 10 s. |
+
+So each connection is a stock channel, which connects, does TLS and handles `GOAWAY`. The library selects among the channels.
+
+## Decisions
+
+- **A health check ends an ejection, not a timer.** It is sent on the ejected connection, so it returns just when the stall or the
+  pause ends. A false ejection costs one round trip, which allows ejecting after a single silent request. With a timer, a short
+  garbage collection in one of two roots would put all traffic on the other for the timer's length.
+- **The budget is 2%.** Roots hedge up to 3% of a leaf's bytes themselves, and promise 4 allows 10% in all.
+- **Balancing is random, weighted by open calls times latency.** Taking the better of two would starve a root with an old, bad estimate.
+- **Connections age on the server**, by the two-step `GOAWAY` that a draining root already sends, so clients in every language benefit.
+
+## What failed
+
+- A refusal or a degraded response counts as a latency of one deadline. With a long deadline, one of them gave its root a share
+  close to zero, and a test never ended. The latency ratio between two roots now counts up to 8.
+- In a run on a starved machine, 6,086 refusals used up the budget, and 5,258 further attempts were denied, also while a root was
+  paused. The last 16 attempts are now reserved for requests that no root has answered.
