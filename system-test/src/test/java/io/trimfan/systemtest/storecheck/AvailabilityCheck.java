@@ -8,6 +8,7 @@ import io.trimfan.systemtest.blackbox.Call;
 import io.trimfan.systemtest.storecheck.StoreHistory.Change;
 import io.trimfan.systemtest.storecheck.StoreHistory.Exchange;
 import io.trimfan.systemtest.storecheck.StoreHistory.FaultWindow;
+import io.trimfan.systemtest.storecheck.StoreHistory.Register;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import io.trimfan.systemtest.storecheck.StorePromise.Violation;
 import java.util.ArrayList;
@@ -26,21 +27,25 @@ final class AvailabilityCheck {
     private static final long MAX_UNAFFECTED_WRITE_GAP_NANOS = SECONDS.toNanos(2);
 
     /** A time in which one root acknowledged no write of one probe, although its writer kept trying. */
-    private record Gap(String root, long probeId, long startNanos, long endNanos) {
+    private record Gap(String root, Register probe, long startNanos, long endNanos) {
         long getNanos() {
             return endNanos - startNanos;
         }
     }
 
     private final StoreHistory history;
+    private final List<FaultWindow> faultsByStart;
     private final List<Call> requests;
     private final List<Call> failedRequests;
     private final List<List<Gap>> gapsByProbe;
 
     AvailabilityCheck(StoreHistory history, List<Read> reads, ReadCheck readCheck) {
         this.history = history;
+        faultsByStart = history.faults().stream()
+                .sorted(Comparator.comparingLong(FaultWindow::startNanos))
+                .toList();
         Set<Exchange> failedExchanges = reads.stream()
-                .filter(read -> read.stamp() == Read.FAILED && !readCheck.mayLackGroup(read))
+                .filter(read -> read.stamp() == Read.FAILED && !isExcused(read) && !readCheck.mayLackGroup(read))
                 .map(Read::exchange)
                 .collect(toCollection(() -> Collections.newSetFromMap(new IdentityHashMap<>())));
         requests = selectUnexcused(history.exchanges().stream());
@@ -67,16 +72,13 @@ final class AvailabilityCheck {
                 .sorted(Comparator.comparingLong(Gap::getNanos).reversed())
                 .forEach(gap -> violations.add(new Violation(
                         StorePromise.WRITES_RESUME,
-                        "%s acknowledged no write of candidate %d for %.1f s, until %s"
+                        "%s acknowledged no write of %s for %.1f s, until %s"
                                 .formatted(
-                                        gap.root,
-                                        gap.probeId,
-                                        gap.getNanos() / 1e9,
-                                        history.formatTime(gap.endNanos)))));
+                                        gap.root, gap.probe, gap.getNanos() / 1e9, history.formatTime(gap.endNanos)))));
         for (FaultWindow fault : history.faults()) {
             for (String root : Workload.ROOTS) {
                 LongSummaryStatistics gaps = measureGaps(fault, List.of(root));
-                if (fault.severity() == Severity.SINGLE
+                if ((fault.severity() == Severity.SINGLE || fault.severity() == Severity.SHARD)
                         && gaps.getCount() > 0
                         && gaps.getMin() > MAX_UNAFFECTED_WRITE_GAP_NANOS
                         && !isExcused(root, fault.startNanos(), fault.endNanos())) {
@@ -110,11 +112,12 @@ final class AvailabilityCheck {
                         fault.description());
     }
 
-    /** Summarizes each probe's longest gap during {@code fault}. */
+    /** Summarizes each probe's longest gap during {@code fault}, leaving out the probes of a failed shard. */
     private LongSummaryStatistics measureGaps(FaultWindow fault, List<String> roots) {
         return gapsByProbe.stream()
                 .flatMapToLong(gaps -> gaps.stream()
                         .filter(gap -> roots.contains(gap.root) && fault.overlaps(gap.startNanos, gap.endNanos))
+                        .filter(gap -> fault.severity() != Severity.SHARD || !fault.excusesFailure(gap.root, gap.probe))
                         .mapToLong(Gap::getNanos)
                         .max()
                         .stream())
@@ -130,15 +133,15 @@ final class AvailabilityCheck {
         for (Change attempt : attempts) {
             long endNanos = attempt.call().endNanos();
             if (attempt.call().isSuccessful() || attempt.equals(attempts.getLast())) {
-                for (FaultWindow fault : history.faults()) {
-                    if (fault.excusesFailuresOn(root)
+                for (FaultWindow fault : faultsByStart) {
+                    if (fault.excusesFailure(root, first.register())
                             && fault.startNanos() < endNanos
                             && fault.endNanos() > startNanos) {
-                        gaps.add(new Gap(root, first.register().id(), startNanos, fault.startNanos()));
+                        gaps.add(new Gap(root, first.register(), startNanos, fault.startNanos()));
                         startNanos = fault.endNanos();
                     }
                 }
-                gaps.add(new Gap(root, first.register().id(), startNanos, endNanos));
+                gaps.add(new Gap(root, first.register(), startNanos, endNanos));
                 startNanos = endNanos;
             }
         }
@@ -154,8 +157,15 @@ final class AvailabilityCheck {
                 .toList();
     }
 
+    private boolean isExcused(Read read) {
+        Call call = read.getCall();
+        return history.faults().stream()
+                .anyMatch(fault -> fault.overlaps(call.startNanos(), call.endNanos())
+                        && fault.excusesFailure(call.root(), read.register()));
+    }
+
     private boolean isExcused(String root, long fromNanos, long toNanos) {
         return history.faults().stream()
-                .anyMatch(fault -> fault.excusesFailuresOn(root) && fault.overlaps(fromNanos, toNanos));
+                .anyMatch(fault -> fault.excusesAllFailures(root) && fault.overlaps(fromNanos, toNanos));
     }
 }

@@ -5,13 +5,15 @@ import static io.trimfan.systemtest.blackbox.Threads.sleepFor;
 import static io.trimfan.systemtest.storecheck.ServerCommands.waitUntil;
 
 import io.trimfan.systemtest.blackbox.BlackBoxCluster;
+import io.trimfan.systemtest.blackbox.BlackBoxCluster.CommandResult;
 import io.trimfan.systemtest.storecheck.ServerCommands.Shard;
 import io.trimfan.systemtest.storecheck.ServerFaults.Disk;
 import io.trimfan.systemtest.storecheck.StoreHistory.Restore;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,7 +23,7 @@ final class FaultInjector {
     static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
 
     /** Longer than the bound on staleness, so that using a row from before this time is a violation. */
-    private static final Duration STALE_AGE = Duration.ofSeconds(34);
+    static final Duration STALE_AGE = Duration.ofSeconds(34);
 
     private record Plan(String description, Runnable action) {}
 
@@ -36,6 +38,7 @@ final class FaultInjector {
     private final String replica;
     private final String root;
     private final boolean includeSupervisors;
+    private final boolean isOldDiskRecent;
 
     FaultInjector(BlackBoxCluster cluster, StoreServers servers, StoreHistory history, RandomGenerator random) {
         this.cluster = cluster;
@@ -49,6 +52,7 @@ final class FaultInjector {
         replica = drawElement(shard.replicas());
         root = drawElement(Workload.ROOTS);
         includeSupervisors = random.nextBoolean();
+        isOldDiskRecent = random.nextBoolean();
     }
 
     /** Throws if the store does not recover. */
@@ -57,7 +61,7 @@ final class FaultInjector {
         String description = kind + " " + plan.description;
         System.out.printf(
                 "%tT %s %s%n", System.currentTimeMillis(), history.formatTime(System.nanoTime()), description);
-        history.recordFault(description, kind.getSeverity(), root, () -> {
+        history.recordFault(description, kind.getSeverity(), root, shard.slots(), () -> {
             plan.action.run();
             if (!waitUntil(commands::isStoreHealthy, RECOVERY_TIMEOUT)) {
                 throw new IllegalStateException("the store was not healthy within " + RECOVERY_TIMEOUT);
@@ -78,7 +82,8 @@ final class FaultInjector {
             case RESHARD -> planResharding(false);
             case RESHARD_AND_KILL -> planResharding(true);
             case CLOSE_CONNECTIONS -> planClosedConnections();
-            case NEW_ROOT -> new Plan("%s without %s".formatted(root, shard.primary()), this::startRootWithoutPrimary);
+            case NEW_ROOT ->
+                new Plan("%s without %s".formatted(root, shard.listServers()), this::startRootWithoutShard);
             case PAUSE_ROOT -> planRootPause(random.nextBoolean() ? STALE_AGE : drawDuration(500, 10_000));
             case LAGGING_REPLICA -> planLaggingReplica();
             case KILL_SHARD -> planJointKill(shard.listServers());
@@ -92,8 +97,7 @@ final class FaultInjector {
     private Plan planKill(String server, Disk disk) {
         Duration downtime = random.nextBoolean() ? Duration.ZERO : drawDuration(0, 14_000);
         return new Plan("%s for %s".formatted(describeServer(server), formatDuration(downtime)), () -> {
-            faults.killServers(List.of(server), includeSupervisors);
-            faults.replaceDisk(server, disk);
+            killServers(List.of(server), server, disk);
             sleepFor(downtime);
             servers.restartServer(server);
         });
@@ -158,11 +162,25 @@ final class FaultInjector {
         });
     }
 
-    private void startRootWithoutPrimary() {
-        faults.killServers(List.of(shard.primary()), includeSupervisors);
-        history.recordFault("restart of " + root, Severity.ROOT, root, () -> cluster.restartNode(root));
-        sleepFor(Duration.ofSeconds(5));
-        servers.restartServer(shard.primary());
+    private void startRootWithoutShard() {
+        faults.killServers(shard.listServers(), includeSupervisors);
+        restartRoot();
+        sleepFor(Duration.ofSeconds(6));
+        faults.startServers(shard.listServers());
+    }
+
+    private void restartRoot() {
+        history.recordFault("restart of " + root, Severity.ROOT, root, Set.of(), () -> cluster.restartNode(root));
+    }
+
+    /** Kills {@code ids}, and replaces the disk of one. Half of the old disks lack only the last few writes. */
+    private void killServers(List<String> ids, String server, Disk disk) {
+        if (disk == Disk.OLD && isOldDiskRecent) {
+            faults.copyDisks(List.of(server));
+            sleepFor(Duration.ofMillis(300));
+        }
+        faults.killServers(ids, includeSupervisors);
+        faults.replaceDisk(server, disk);
     }
 
     private Plan planLaggingReplica() {
@@ -204,8 +222,7 @@ final class FaultInjector {
         String server = drawElement(ids);
         Disk disk = drawElement(List.of(Disk.values()));
         return new Plan("%s, with an %s disk on %s".formatted(ids, disk, describeServer(server)), () -> {
-            faults.killServers(ids, true);
-            faults.replaceDisk(server, disk);
+            killServers(ids, server, disk);
             faults.startServers(ids);
         });
     }
@@ -215,37 +232,36 @@ final class FaultInjector {
         List<String> ids = restoredShards.stream()
                 .flatMap(restored -> restored.listServers().stream())
                 .toList();
-        BitSet slots = new BitSet();
-        restoredShards.forEach(restored -> slots.or(restored.slots()));
+        Set<Integer> slots = restoredShards.stream()
+                .flatMap(restored -> restored.slots().stream())
+                .collect(Collectors.toSet());
         boolean restartsRoot = random.nextBoolean();
         long backupStartNanos = System.nanoTime();
-        history.recordFault("backup", Severity.MULTIPLE, root, () -> faults.copyDisks(ids));
+        history.recordFault("backup", Severity.STORE, root, slots, () -> faults.copyDisks(ids));
         long backupEndNanos = System.nanoTime();
         sleepFor(STALE_AGE);
         return new Plan(ids + (restartsRoot ? ", and a restart of " + root : ""), () -> {
             faults.killServers(ids, true);
             long stopNanos = System.nanoTime();
             ids.forEach(id -> faults.replaceDisk(id, Disk.OLD));
+            CompletableFuture<Void> rootRestart = restartsRoot
+                    ? CompletableFuture.runAsync(this::restartRoot, Thread::startVirtualThread)
+                    : CompletableFuture.completedFuture(null);
             Runnable acceptRestore = () -> {
-                // The servers may wait for the acceptance before they report ready.
-                waitUntil(commands::isStoreHealthy, Duration.ofSeconds(30));
-                sleepFor(Duration.ofSeconds(10));
+                // Gives a new root the time to read the old rows. It and the servers may also wait for the acceptance.
+                waitUntil(rootRestart::isDone, RECOVERY_TIMEOUT);
+                sleepFor(Duration.ofSeconds(15));
                 long startNanos = System.nanoTime();
-                var result = cluster.tryCommand("admin accept-store-restore");
+                CommandResult result = cluster.tryCommand("admin accept-store-restore");
                 history.restores()
                         .add(new Restore(
-                                slots.stream().boxed().collect(Collectors.toSet()),
-                                backupStartNanos,
-                                backupEndNanos,
-                                stopNanos,
-                                startNanos,
-                                System.nanoTime()));
-                System.out.printf(
-                        "    accept-store-restore exited with code %d: %.200s%n",
-                        result.exitCode(), (result.output() + result.error()).replaceAll("\\s+", " "));
+                                slots, backupStartNanos, backupEndNanos, stopNanos, startNanos, System.nanoTime()));
+                if (result.exitCode() != 0) {
+                    System.out.print("accept-store-restore failed: " + result.error());
+                }
             };
-            Runnable restartRoot = restartsRoot ? () -> cluster.restartNode(root) : () -> {};
-            runForEach(List.of(() -> faults.startServers(ids), restartRoot, acceptRestore), Runnable::run);
+
+            runForEach(List.of(() -> faults.startServers(ids), rootRestart::join, acceptRestore), Runnable::run);
         });
     }
 

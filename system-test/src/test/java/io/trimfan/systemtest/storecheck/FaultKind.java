@@ -18,16 +18,16 @@ enum FaultKind {
     /** The source or the destination dies as soon as the last slot has moved. */
     RESHARD_AND_KILL(Severity.SINGLE),
     CLOSE_CONNECTIONS(Severity.SINGLE),
-    /** A root starts while a primary is dead. */
-    NEW_ROOT(Severity.SINGLE),
+    /** A root starts while a whole shard is dead. */
+    NEW_ROOT(Severity.SHARD),
     PAUSE_ROOT(Severity.ROOT),
     /** A replica that missed writes returns just as its primary dies. */
-    LAGGING_REPLICA(Severity.MULTIPLE),
+    LAGGING_REPLICA(Severity.SHARD),
     /** All servers of a shard die, and one of them may lose its disk. */
-    KILL_SHARD(Severity.MULTIPLE),
-    KILL_STORE(Severity.MULTIPLE),
-    RESTORE_SHARD(Severity.MULTIPLE),
-    RESTORE_STORE(Severity.MULTIPLE);
+    KILL_SHARD(Severity.SHARD),
+    KILL_STORE(Severity.STORE),
+    RESTORE_SHARD(Severity.SHARD),
+    RESTORE_STORE(Severity.STORE);
 
     private final Severity severity;
 

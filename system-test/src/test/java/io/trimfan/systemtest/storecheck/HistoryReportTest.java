@@ -89,7 +89,7 @@ class HistoryReportTest {
     @ParameterizedTest
     @ValueSource(ints = {2, ABSENT})
     void noFaultExcusesRowOlderThan30Seconds(int stamp) {
-        addFault(Severity.MULTIPLE, 2, 100);
+        addFault(Severity.STORE, 2, 100);
         addChange(stamp, 2, 3, 200);
         addRead("r1", 32.9, 1);
         assertThat(findBrokenPromises()).isEmpty();
@@ -166,15 +166,21 @@ class HistoryReportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SINGLE, 15, true", "MULTIPLE, 21.9, false", "MULTIPLE, 22.1, true", "ROOT, 15, true"})
-    void onlyOverlappingFaultsExcuseFailedFetchOnARunningRoot(Severity severity, double seconds, boolean isViolation) {
+    @CsvSource({"SINGLE, 15, true", "STORE, 21.9, false", "STORE, 22.1, true", "ROOT, 15, true", "SHARD, 15, false"})
+    void failedFetchNeedsAnExcusingFault(Severity severity, double seconds, boolean isViolation) {
         addFault(severity, 10, 20);
         addResponse("r1", seconds, formatUnscored("FETCH_FAILED"), null, false);
         assertThat(findBrokenPromises()).isEqualTo(isViolation ? List.of(READS_CONTINUE) : List.of());
     }
 
     @ParameterizedTest
-    @CsvSource({"SINGLE, 19.9, false", "SINGLE, 20.1, true", "MULTIPLE, 24.9, false", "MULTIPLE, 25.1, true"})
+    @CsvSource({
+        "SINGLE, 19.9, false",
+        "SINGLE, 20.1, true",
+        "STORE, 24.9, false",
+        "STORE, 25.1, true",
+        "SHARD, 20.1, true"
+    })
     void writesResumeWithin10Seconds(Severity severity, double resumeSeconds, boolean isViolation) {
         addFault(severity, 10, 15);
         IntStream.range(9, 30).forEach(second -> addProbe(0, second, 200));
@@ -182,6 +188,14 @@ class HistoryReportTest {
         addProbe(1, 14, 503);
         addProbe(1, resumeSeconds, 200);
         assertThat(findBrokenPromises()).isEqualTo(isViolation ? List.of(WRITES_RESUME) : List.of());
+    }
+
+    @Test
+    void faultOfAnotherShardExcusesNoFailedFetch() {
+        Set<Integer> slots = Set.of(REGISTER.computeSlot() + 1);
+        history.faults().add(new FaultWindow("fault", Severity.SHARD, null, slots, toNanos(10), toNanos(20)));
+        addResponse("r1", 15, formatUnscored("FETCH_FAILED"), null, false);
+        assertThat(findBrokenPromises()).containsExactly(READS_CONTINUE);
     }
 
     @Test
@@ -226,12 +240,19 @@ class HistoryReportTest {
     }
 
     private void addFault(Severity severity, double startSeconds, double endSeconds) {
-        history.faults().add(new FaultWindow("fault", severity, "r0", toNanos(startSeconds), toNanos(endSeconds)));
+        history.faults()
+                .add(new FaultWindow(
+                        "fault",
+                        severity,
+                        "r0",
+                        Set.of(REGISTER.computeSlot()),
+                        toNanos(startSeconds),
+                        toNanos(endSeconds)));
     }
 
     /** Restores a backup from second 5 in second 50, which is accepted from second 60 to 61. */
     private void addRestore(int slot) {
-        addFault(Severity.MULTIPLE, 50, 61);
+        addFault(Severity.STORE, 50, 61);
         history.restores()
                 .add(new Restore(Set.of(slot), toNanos(5), toNanos(6), toNanos(50), toNanos(60), toNanos(61)));
     }

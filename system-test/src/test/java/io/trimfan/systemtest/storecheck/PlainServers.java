@@ -32,12 +32,14 @@ final class PlainServers implements StoreServers {
 
     private final BlackBoxCluster cluster;
     private final int replicaCount;
+    private final String uriQuery;
     private final Map<String, Integer> ports = new ConcurrentHashMap<>();
     private final Map<String, Process> processes = new ConcurrentHashMap<>();
 
-    PlainServers(BlackBoxCluster cluster, int replicaCount) {
+    PlainServers(BlackBoxCluster cluster, int replicaCount, String uriQuery) {
         this.cluster = cluster;
         this.replicaCount = replicaCount;
+        this.uriQuery = uriQuery;
     }
 
     @Override
@@ -56,7 +58,8 @@ final class PlainServers implements StoreServers {
         arguments.add("--cluster-replicas " + replicaCount);
         commands.manageCluster(String.join(" ", arguments));
         return List.of("--feature-store=redis://"
-                + listServers().stream().map(this::getAddress).collect(Collectors.joining(",")));
+                + listServers().stream().map(this::getAddress).collect(Collectors.joining(","))
+                + (uriQuery.isEmpty() ? "" : "?" + uriQuery));
     }
 
     @Override

@@ -8,17 +8,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What an operator does with valkey-cli or redis-cli. */
 record ServerCommands(BlackBoxCluster cluster, StoreServers servers) {
     private static final Pattern SLOT_RANGE = Pattern.compile(" (\\d+)(?:-(\\d+))?");
 
-    record Shard(String primary, List<String> replicas, BitSet slots) {
+    record Shard(String primary, List<String> replicas, Set<Integer> slots) {
         List<String> listServers() {
             return Stream.concat(Stream.of(primary), replicas.stream()).toList();
         }
@@ -110,18 +112,18 @@ record ServerCommands(BlackBoxCluster cluster, StoreServers servers) {
                         members.stream().anyMatch(line -> line.contains(" " + servers.getAddress(other) + "@")));
     }
 
-    private BitSet readSlots(String id) {
-        BitSet slots = new BitSet();
-        sendCommand(id, "CLUSTER NODES")
+    private Set<Integer> readSlots(String id) {
+        return sendCommand(id, "CLUSTER NODES")
                 .lines()
                 .filter(line -> line.contains("myself"))
                 .flatMap(line -> SLOT_RANGE
                         .matcher(line.substring(line.indexOf("connected")))
                         .results())
-                .forEach(range -> slots.set(
-                        Integer.parseInt(range.group(1)),
-                        Integer.parseInt(range.group(range.group(2) == null ? 1 : 2)) + 1));
-        return slots;
+                .flatMap(range -> IntStream.rangeClosed(
+                                Integer.parseInt(range.group(1)),
+                                Integer.parseInt(range.group(range.group(2) == null ? 1 : 2)))
+                        .boxed())
+                .collect(Collectors.toSet());
     }
 
     private CommandResult runClient(int timeoutSeconds, String arguments) {

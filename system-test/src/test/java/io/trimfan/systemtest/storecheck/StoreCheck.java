@@ -38,8 +38,13 @@ public final class StoreCheck implements Callable<Integer> {
     @Option(names = "--store-replicas", paramLabel = "N", description = "Replicas of each of the 3 shards.")
     private int replicaCount = 1;
 
-    @Option(names = "--plain-servers", description = "Use a Cluster of servers that 'trimfan store' does not run.")
-    private boolean usesPlainServers;
+    @Option(
+            names = "--plain-servers",
+            arity = "0..1",
+            paramLabel = "QUERY",
+            description = "Use a Cluster of servers that 'trimfan store' does not run. QUERY is added to its URI, as in"
+                    + " change_feed=log.")
+    private String plainServerQuery;
 
     @Option(names = "--deadline-ms", paramLabel = "N", description = "The deadline of the scoring requests.")
     private int deadlineMillis = 1000;
@@ -72,8 +77,9 @@ public final class StoreCheck implements Callable<Integer> {
         System.out.printf("Seed %d. Starting a cluster in %s%n", seed, directory);
         BlackBoxCluster cluster = new BlackBoxCluster(executable, directory);
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopNodes));
-        StoreServers servers =
-                usesPlainServers ? new PlainServers(cluster, replicaCount) : new ShippedServers(cluster, replicaCount);
+        StoreServers servers = plainServerQuery != null
+                ? new PlainServers(cluster, replicaCount, plainServerQuery)
+                : new ShippedServers(cluster, replicaCount);
 
         SplittableRandom random = new SplittableRandom(seed);
         Collections.shuffle(kinds, random);
@@ -85,7 +91,7 @@ public final class StoreCheck implements Callable<Integer> {
         report.printFigures();
         violations.addAll(report.findViolations());
         printViolations(violations);
-        if (violations.stream().allMatch(violation -> violation.promise() == StorePromise.PROMPT_CHANGES)) {
+        if (violations.isEmpty()) {
             System.out.println("PASSED");
             return 0;
         }

@@ -58,14 +58,22 @@ record StoreHistory(
     enum Severity {
         /** One server, or a planned change: reads continue, and writes resume. */
         SINGLE,
-        /** Several servers at once: reads and writes may fail. */
-        MULTIPLE,
+        /** Several servers of one shard: reads and writes of its slots may fail. */
+        SHARD,
+        /** Servers of every shard: all reads and writes may fail. */
+        STORE,
         /** One root: the calls to it may fail. */
         ROOT
     }
 
-    /** The time from a fault until its target was healthy again. {@code root} is the target of a {@code ROOT} fault. */
-    record FaultWindow(String description, Severity severity, String root, long startNanos, long endNanos) {
+    /**
+     * The time from a fault until its target was healthy again.
+     *
+     * @param root the target of a {@code ROOT} fault
+     * @param slots the target of a {@code SHARD} fault
+     */
+    record FaultWindow(
+            String description, Severity severity, String root, Set<Integer> slots, long startNanos, long endNanos) {
         boolean overlaps(long fromNanos, long toNanos) {
             return toNanos >= startNanos && fromNanos <= endNanos + RECOVERY_TIME.toNanos();
         }
@@ -74,8 +82,12 @@ record StoreHistory(
             return severity != Severity.ROOT || root.equals(id);
         }
 
-        boolean excusesFailuresOn(String id) {
-            return severity != Severity.SINGLE && affectsRoot(id);
+        boolean excusesAllFailures(String rootId) {
+            return severity == Severity.STORE || (severity == Severity.ROOT && root.equals(rootId));
+        }
+
+        boolean excusesFailure(String rootId, Register register) {
+            return excusesAllFailures(rootId) || (severity == Severity.SHARD && slots.contains(register.computeSlot()));
         }
     }
 
@@ -101,12 +113,12 @@ record StoreHistory(
                 new CopyOnWriteArrayList<>());
     }
 
-    void recordFault(String description, Severity severity, String root, Runnable action) {
+    void recordFault(String description, Severity severity, String root, Set<Integer> slots, Runnable action) {
         long startNanos = System.nanoTime();
         try {
             action.run();
         } finally {
-            faults.add(new FaultWindow(description, severity, root, startNanos, System.nanoTime()));
+            faults.add(new FaultWindow(description, severity, root, slots, startNanos, System.nanoTime()));
         }
     }
 

@@ -11,6 +11,7 @@ import io.trimfan.systemtest.storecheck.StorePromise.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
 
@@ -50,7 +51,7 @@ final class StoreScenario {
         setUpCluster(clusterOptions);
         workload.runUnderLoad(() -> {
             // The checker's own JVM is cold, so the first seconds are checked for everything but time.
-            history.recordFault("warm-up", Severity.MULTIPLE, null, () -> {
+            history.recordFault("warm-up", Severity.STORE, null, Set.of(), () -> {
                 sleepFor(Duration.ofSeconds(3));
                 new ServerFaults(cluster, servers).copyDisks(servers.listServers());
             });
@@ -59,8 +60,8 @@ final class StoreScenario {
                     sleepFor(HEALTHY_TIME);
                     new FaultInjector(cluster, servers, history, random.split()).injectFault(kind);
                 }
-                // Longer than writes may stop for, so that the end of the run does not hide a longer outage.
-                sleepFor(Duration.ofSeconds(12));
+                // A change that a root missed in the last fault becomes a violation only after this time.
+                sleepFor(FaultInjector.STALE_AGE);
             } catch (RuntimeException e) {
                 reportFailure("the schedule ended at %s: %s".formatted(history.formatTime(System.nanoTime()), e));
             }
