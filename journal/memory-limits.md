@@ -19,7 +19,7 @@ A refused version is not retried until the leaf has released another, since each
 
 With two LightGBM files of 192 MB and 3 GiB of memory, a leaf exited at the second deployment and again after its restart. It
 now refuses the second version and keeps serving. The check is conservative: with 4 GiB it refuses a pair that used to fit
-narrowly, because it reserves a tenth of the heap and assumes the worst case for the download's buffers.
+narrowly, because it keeps a tenth of the heap free.
 
 ## A root
 

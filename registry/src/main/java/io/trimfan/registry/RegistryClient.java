@@ -67,7 +67,7 @@ public final class RegistryClient implements AutoCloseable {
             znodes.syncWithLeader();
             return new RecordReader(znodes).getManifest(model, version);
         });
-        return 3 * BlobStore.getStoredSize(manifest.requireBlobs().content().id()) + 2L * manifest.size();
+        return BlobStore.getStoredSize(manifest.requireBlobs().content().id()) + 2L * manifest.size();
     }
 
     /** Registers this process as a leaf, or updates its record. Never blocks. */
