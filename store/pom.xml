@@ -49,7 +49,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- The tests mostly wait for their servers. -->
-          <forkCount>3</forkCount>
+          <forkCount>0.25C</forkCount>
         </configuration>
         <executions>
           <execution>

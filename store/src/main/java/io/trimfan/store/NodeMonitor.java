@@ -32,7 +32,7 @@ final class NodeMonitor implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(NodeMonitor.class);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-    private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration PROOF_LIFETIME = Duration.ofSeconds(2);
 
     /** How long a poll may be unanswered before the reads of a cluster go to the replicas instead of waiting. */
@@ -174,7 +174,10 @@ final class NodeMonitor implements AutoCloseable {
     private Proof pollWithRetry(boolean requested, long startNanos) {
         try {
             return pollServer(requested);
-        } catch (RuntimeException _) {
+        } catch (RuntimeException firstFailure) {
+            if (ValkeyConnection.isConnectionLoss(firstFailure)) {
+                node.disconnectControl();
+            }
             try {
                 return pollServer(true);
             } catch (RuntimeException e) {
@@ -290,7 +293,7 @@ final class NodeMonitor implements AutoCloseable {
 
     private void updateProof(Proof next) {
         if (next.status == Status.REGRESSED && proof.status != Status.REGRESSED) {
-            logger.warn("{}", next.detail);
+            logger.info("{}", next.detail);
         }
         proof = next;
         polled = true;

@@ -1,9 +1,13 @@
 package io.trimfan.store;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.lettuce.core.RedisChannelHandler;
+import io.lettuce.core.RedisCommandExecutionException;
+import io.lettuce.core.RedisException;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.api.async.RedisAsyncCommands;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -63,6 +67,13 @@ final class ValkeyConnection implements AutoCloseable {
                 .clusterNodes()
                 .thenApply(reply -> ClusterView.parse(reply, address))
                 .toCompletableFuture();
+    }
+
+    /** Whether a command failed because its connection had closed, which {@link #isOpen} may not show yet. */
+    static boolean isConnectionLoss(Throwable failure) {
+        Throwable cause = Throwables.getRootCause(failure);
+        return cause instanceof IOException
+                || (cause instanceof RedisException && !(cause instanceof RedisCommandExecutionException));
     }
 
     boolean isOpen() {

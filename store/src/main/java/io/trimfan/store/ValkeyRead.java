@@ -18,6 +18,7 @@ import io.trimfan.core.catalog.Scope;
 import io.trimfan.store.ValkeyNode.Purpose;
 import io.trimfan.store.ValkeyTopology.Shard;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ final class ValkeyRead {
     private static final int KEYS_PER_MGET = 16;
 
     private static final int MAX_REDIRECTION_COUNT = 5;
+
+    /** Lettuce can fail a command just before it marks the connection as closed. */
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(2);
 
     /** The read of the IDs at {@code indexes} from one shard, or from none if their slot has no server. */
     record Batch(@Nullable Shard shard, List<Integer> indexes, CompletableFuture<Void> result) {}
@@ -151,9 +156,22 @@ final class ValkeyRead {
                 indexesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(index);
             }
         }
-        indexesByShard.forEach((shard, shardIndexes) -> batches.add(
-                new Batch(shard, shardIndexes, readPrimary(shard.primary(), shardIndexes, purpose, false, 0))));
+        indexesByShard.forEach((shard, shardIndexes) ->
+                batches.add(new Batch(shard, shardIndexes, readShard(shard.primary(), shardIndexes, purpose))));
         return StoreFutures.combineAll(batches.stream().map(Batch::result)).thenApply(_ -> rows);
+    }
+
+    /** A server that closes its idle connections fails the first attempt and the hedge alike. */
+    private CompletableFuture<Void> readShard(ValkeyNode node, List<Integer> indexes, Purpose purpose) {
+        CompletableFuture<Void> result = readPrimary(node, indexes, purpose, false, 0);
+        return purpose == Purpose.READ
+                ? result
+                : result.exceptionallyComposeAsync(
+                        failure -> ValkeyConnection.isConnectionLoss(failure)
+                                ? readPrimary(node, indexes, purpose, false, 0)
+                                : result,
+                        CompletableFuture.delayedExecutor(
+                                RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread));
     }
 
     private CompletableFuture<Void> readPrimary(
