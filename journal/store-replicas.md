@@ -45,6 +45,8 @@ It now leaves the replicas alone in that case; that rule's own gain was not meas
 
 ## Acknowledged writes were lost
 
+[A later design](store-safety.md) replaced this writer, and the topology refreshes below.
+
 Two later runs reported 86 and 42 stale rows. The replica reads were the obvious suspect, but the example's newer revision had been acknowledged
 four minutes earlier, to the previous build, at about the time that a paused primary resumed. A plain `SET` reproduced it in 4 of 4 trials:
 the server answers its queued commands with `OK`, then learns that it was replaced, and discards them.

@@ -31,6 +31,9 @@ spec:
         - name: trimfan
           image: trimfan
           args: [root, --id=$(POD_NAME), --port=8080, --advertise=$(POD_IP), --threads=4, --cache-megabytes=1024]
+          env:
+            - name: TRIMFAN_FEATURE_STORE_PASSWORD
+              valueFrom: {secretKeyRef: {name: trimfan, key: store-password}}
           ports:
             - {name: http, containerPort: 8080}
           # No CPU limit: throttling pauses a process for most of a 120 ms deadline.

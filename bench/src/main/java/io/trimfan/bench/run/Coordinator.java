@@ -26,7 +26,7 @@ import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.Node;
-import io.trimfan.launcher.NodeRole;
+import io.trimfan.launcher.StoreSpec;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;
 import io.trimfan.registry.admin.RegisteredLeaf;
@@ -188,10 +188,14 @@ public final class Coordinator implements AutoCloseable {
         if (cluster.featureStore().startsWith("sqlite:")) {
             return "SQLite";
         }
-        int shardCount = injector == null
-                ? 0
-                : injector.getCluster().getNodes(NodeRole.FEATURE_STORE).size();
-        return shardCount > 1 ? "Valkey or Redis (%d shards)".formatted(shardCount) : "Valkey or Redis";
+        if (injector != null
+                && injector.getCluster().getSpec().featureStore()
+                        instanceof StoreSpec.Valkey(int shardCount, int replicaCount)
+                && shardCount > 1) {
+            return "Valkey or Redis (%d shards%s)"
+                    .formatted(shardCount, replicaCount == 0 ? "" : " of " + (replicaCount + 1) + " nodes");
+        }
+        return "Valkey or Redis";
     }
 
     private static List<Interval> toIntervals(List<FaultInterval> faults) {
