@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Futures;
 import io.trimfan.bench.driver.DrivePlan;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedFeature;
@@ -26,7 +27,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -74,7 +78,7 @@ final class FeatureWriter {
         BulkWriter bulkWriter = new BulkWriter(store, scope);
         int threadCount =
                 Math.min(Runtime.getRuntime().availableProcessors(), Math.ceilDiv(entityCount, LOAD_BATCH_SIZE));
-        IntStream.range(0, threadCount).parallel().forEach(thread -> {
+        IntConsumer loader = thread -> {
             RowPacker packer = new RowPacker(features);
             for (int firstId = thread * LOAD_BATCH_SIZE;
                     firstId < entityCount;
@@ -89,7 +93,14 @@ final class FeatureWriter {
                         .thenApply(revisions -> new RowWrite(
                                 scope, ids, new int[ids.length], revisions[0], null, BenchClock.getSeconds())));
             }
-        });
+        };
+        // These threads block on the store, whose client needs the common pool to open a connection.
+        try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
+            IntStream.range(0, threadCount)
+                    .mapToObj(thread -> threads.submit(() -> loader.accept(thread)))
+                    .toList()
+                    .forEach(Futures::getUnchecked);
+        }
         bulkWriter.awaitCompletion();
     }
 
