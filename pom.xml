@@ -9,6 +9,7 @@
 
   <modules>
     <module>core</module>
+    <module>reuse</module>
     <module>model</module>
     <module>node</module>
     <module>transport</module>

@@ -3,8 +3,10 @@ package io.trimfan.launcher;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Joiner;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.Objects;
 final class NodeCommands {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
     private static final int MAX_LEAF_THREADS = 2;
+    private static final int MAX_ROW_CACHE_MEGABYTES = 1024;
     private static final int MAX_ROOT_THREADS = 12;
     private static final int ROOT_BASE_HEAP_MEGABYTES = 1024;
     /** Requests in progress keep evicted slabs of the cache alive. */
@@ -63,9 +66,18 @@ final class NodeCommands {
         Arguments arguments = createServerArguments(leaf, threadCount)
                 .add("--partition", leaf.partition())
                 .add("--admin-port", leaf.adminAddress().getPort())
+                .add("--row-cache-megabytes", getRowCacheMegabytes())
                 .addAll(getRootRowReuseArguments());
         // Otherwise each leaf sizes its compiler threads, thread pools and buffer arenas for the whole machine.
         return createJavaCommand(leaf, List.of("-XX:ActiveProcessorCount=" + MAX_LEAF_THREADS), arguments);
+    }
+
+    /** The leaves share half of the memory. By default, each would take a quarter. */
+    private long getRowCacheMegabytes() {
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp(
+                (totalBytes >> 20) / 2 / spec.partitionCount() / spec.replicaCount(), 1, MAX_ROW_CACHE_MEGABYTES);
     }
 
     /** A leaf's warm-up depends on whether the roots reuse rows. */

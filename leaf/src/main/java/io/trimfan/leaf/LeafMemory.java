@@ -24,6 +24,11 @@ public final class LeafMemory {
     /** The heap that models leave to requests and to the garbage collector. */
     private static final double HEAP_RESERVE_FRACTION = 0.1;
 
+    private static final long MIN_ROW_CACHE_BYTES = 64 << 20;
+
+    /** Holds 10 million rows of 800 bytes. More would fill with superseded revisions. */
+    private static final long MAX_ROW_CACHE_BYTES = 8L << 30;
+
     private static final byte[] CATEGORY_BITSET_KEY = "cat_threshold=".getBytes(US_ASCII);
 
     private final long rowCacheBytes;
@@ -35,9 +40,13 @@ public final class LeafMemory {
         this.scorerCount = scorerCount;
     }
 
-    /** Returns the off-heap memory that is left beside a full heap and a trial load of the same size. */
-    public static long getSpareOffHeapBytes() {
-        return Math.max(0, getTotalBytes() - 2 * Runtime.getRuntime().maxMemory() - NATIVE_RESERVE_BYTES);
+    /** Returns a quarter of the memory, less what a full heap and a trial load of the same size would need of it. */
+    public static long getDefaultRowCacheBytes(boolean expectsRowReuse) {
+        long spareBytes = getTotalBytes() - 2 * Runtime.getRuntime().maxMemory() - NATIVE_RESERVE_BYTES;
+        return Math.clamp(
+                expectsRowReuse ? Math.min(spareBytes, getTotalBytes() / 4) : 0,
+                MIN_ROW_CACHE_BYTES,
+                MAX_ROW_CACHE_BYTES);
     }
 
     /** Throws {@link Code#RESOURCE_EXHAUSTED} unless the heap has {@code byteCount} free bytes. */

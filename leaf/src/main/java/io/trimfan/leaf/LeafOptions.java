@@ -10,7 +10,7 @@ import io.trimfan.node.NodeOptions;
  * @param expectsRowReuse whether to warm up for row reuse. The leaf accepts it either way.
  */
 public record LeafOptions(
-        NodeOptions node, String partition, int adminPort, int rowCacheMegabytes, boolean expectsRowReuse) {
+        NodeOptions node, String partition, int adminPort, long rowCacheBytes, boolean expectsRowReuse) {
     public LeafOptions {
         Names.checkName("partition", partition);
     }

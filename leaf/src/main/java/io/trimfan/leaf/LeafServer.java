@@ -16,6 +16,7 @@ import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.SignatureCodec;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -55,9 +56,8 @@ public final class LeafServer implements AutoCloseable {
     public LeafServer(LeafOptions options) {
         this.options = options;
         node = options.node();
-        long rowCacheBytes = (long) options.rowCacheMegabytes() << 20;
-        memory = new LeafMemory(rowCacheBytes, node.threadCount());
-        rows = new RowAssembler(rowCacheBytes, meterRegistry);
+        memory = new LeafMemory(options.rowCacheBytes(), node.threadCount());
+        rows = new RowAssembler(options.rowCacheBytes(), new SecureRandom().nextLong(), meterRegistry);
         adminServer =
                 AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
         eventLoops = new EventLoops("scorer", node.threadCount());
@@ -138,7 +138,7 @@ public final class LeafServer implements AutoCloseable {
         }
         if (!requestPathWarm) {
             requestPathWarm = true;
-            LeafWarmUp.warmUpScoring(model);
+            LeafWarmUp.warmUpScoring(model, options.expectsRowReuse());
         }
     }
 

@@ -6,14 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.ModelVersion;
-import io.trimfan.core.reuse.ReuseDecoder;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
+import io.trimfan.reuse.CacheReport;
+import io.trimfan.reuse.leaf.ReuseDecoder;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
-import io.trimfan.transport.Message.Announcement;
-import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
 import io.trimfan.transport.Message.MissingRows;
@@ -31,6 +30,7 @@ import io.trimfan.transport.ProtocolException;
 import io.trimfan.transport.Scheduler;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +53,7 @@ public final class LeafSession implements LinkListener {
     private @Nullable Link link;
     private Scheduler.@Nullable ScheduledTask idleCheck;
     private boolean idle = true;
+    private int protocolVersion;
     private @Nullable ServingState announcedState;
     private @Nullable Signature unionSignature;
     private @Nullable Signature signatureWithinUnion;
@@ -81,7 +82,8 @@ public final class LeafSession implements LinkListener {
         }
         switch (message) {
             case ScoreRequest request -> getLink().send(answerRequest(request, state));
-            case CacheQuery query -> getLink().send(rows.answerQuery(query));
+            case Message.ObsoleteRequest request ->
+                getLink().send(new MissingRows(request.requestId(), new BitSet(0), null));
             case Ping ping -> {
                 queueDelay.recordFrame(ping.sentNanos(), getNanoTime());
                 getLink().send(ping);
@@ -115,7 +117,7 @@ public final class LeafSession implements LinkListener {
                     "the first message is %s, expected Hello",
                     message.getClass().getSimpleName());
         }
-        int protocolVersion = Math.min(hello.maxProtocolVersion(), Message.MAX_PROTOCOL_VERSION);
+        protocolVersion = Math.min(hello.maxProtocolVersion(), Message.MAX_PROTOCOL_VERSION);
         if (!credentials.isAuthorized(Role.NODE, hello.token())) {
             refuseConnection("the node token is wrong");
         } else if (protocolVersion < Math.max(hello.minProtocolVersion(), Message.MIN_PROTOCOL_VERSION)) {
@@ -144,14 +146,12 @@ public final class LeafSession implements LinkListener {
         }
         LoadedModel model = state.activeModel();
         if (previous == null || !Objects.equals(model, previous.activeModel())) {
-            getLink()
-                    .send(
-                            model == null
-                                    ? new Withdrawal()
-                                    : new Announcement(
-                                            model.getName().model(),
-                                            model.getName().version(),
-                                            model.getSignature()));
+            getLink().send(model == null ? new Withdrawal() : model.getAnnouncement());
+        }
+        LoadedModel standby = state.standbyModel();
+        if (protocolVersion >= Message.ROW_REUSE_PROTOCOL_VERSION
+                && !Objects.equals(standby, previous == null ? null : previous.standbyModel())) {
+            getLink().send(new Message.Standby(standby == null ? null : standby.getStandbyAnnouncement()));
         }
     }
 
@@ -160,7 +160,7 @@ public final class LeafSession implements LinkListener {
         if (queueDelay.recordFrame(request.sentNanos(), startNanos) > MICROSECONDS.toNanos(request.timeoutMicros())) {
             return rejectRequest(request, RejectionReason.EXPIRED);
         }
-        LoadedModel model = state.findModel(request.signatureId());
+        LoadedModel model = state.findModel(request.signatureId(), request.versionId());
         if (model != null) {
             return scoreRequest(request, model, model.getSignature(), startNanos);
         }
@@ -181,11 +181,14 @@ public final class LeafSession implements LinkListener {
 
     private Message scoreRequest(ScoreRequest request, LoadedModel model, Signature payloadSignature, long startNanos) {
         MemorySegment columns = request.payload().asSegment();
+        CacheReport report = null;
         if (request.reusesRows()) {
-            switch (rows.assembleColumns(payloadSignature, columns, request.rowCount())) {
+            ReuseDecoder.Result result = rows.assembleColumns(payloadSignature, columns, request.rowCount());
+            report = result.report();
+            switch (result) {
                 case ReuseDecoder.Assembled assembled -> columns = assembled.payload();
                 case ReuseDecoder.MissingRows missing -> {
-                    return new MissingRows(request.requestId(), missing.rows());
+                    return new MissingRows(request.requestId(), missing.rows(), report);
                 }
             }
         }
@@ -197,7 +200,8 @@ public final class LeafSession implements LinkListener {
                 name.model(),
                 name.version(),
                 model.getSignature().getId(),
-                scores);
+                scores,
+                report);
     }
 
     private Message rejectRequest(ScoreRequest request, RejectionReason reason) {

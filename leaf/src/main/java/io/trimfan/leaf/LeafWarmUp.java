@@ -20,22 +20,20 @@ import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
-import io.trimfan.core.reuse.ReuseWarmUp;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.JitCompiler;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.WarmUpBudget;
+import io.trimfan.reuse.warmup.ReuseWarmUp;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
-import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.ScoreRequest;
-import io.trimfan.transport.Message.UnionDefinition;
 import io.trimfan.transport.Payload;
 import io.trimfan.transport.netty.EventLoopScheduler;
 import io.trimfan.transport.netty.EventLoops;
@@ -56,9 +54,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends frames to a private session over loopback, so that the JIT compiles the path from the socket to the scorer. */
 final class LeafWarmUp implements LinkListener {
-    private static final int REUSE_FRAME_COUNT = 2_000;
+
     /** Past C2's threshold of 5,000 calls, also for methods that were deoptimized on the way. */
-    private static final int PLAIN_FRAME_COUNT = 12_000;
+    private static final int FRAME_COUNT = 12_000;
 
     private static final int FRAMES_PER_ROLLOUT = 100;
     /** Too large for one read. */
@@ -77,7 +75,7 @@ final class LeafWarmUp implements LinkListener {
             LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE));
 
     private final LoadedModel model;
-    private final Signature unionSignature;
+
     private final Iterator<Message> frames;
     private Revision revision = Revision.ZERO;
     private volatile @Nullable Link link;
@@ -86,37 +84,35 @@ final class LeafWarmUp implements LinkListener {
 
     private boolean announced;
 
-    LeafWarmUp(LoadedModel model, Signature unionSignature, List<Message> frames) {
+    LeafWarmUp(LoadedModel model, List<Message> frames) {
         this.model = model;
-        this.unionSignature = unionSignature;
+
         this.frames = Iterators.cycle(frames);
     }
 
     static void warmUpRowReuse() {
-        ReuseWarmUp reuse = new ReuseWarmUp(SIGNATURE.getFeatures());
-        reuse.decodeRequests();
-        // As a union, the reuse signature needs no model that reads its features.
-        Signature union = reuse.getSignature();
-        List<Message> frames = new ArrayList<>();
-        for (ReuseWarmUp.Request request : reuse.getRequests()) {
-            frames.add(new CacheQuery(0, union.getId(), copyPayload(request.query())));
-            frames.add(createRequest(union, true, request.rowCount(), request.payload()));
-        }
         WarmUpBudget budget = WarmUpBudget.start(MAX_CPU_TIME, TIMEOUT);
-        new LeafWarmUp(MINIMAL_MODEL, union, frames).sendFrames(REUSE_FRAME_COUNT, budget);
+        ReuseWarmUp.decodeRequests();
         budget.logUsage("row reuse");
     }
 
     /** Runs with the leaf's first model, because code compiled for another kind of scorer would be discarded. */
-    static void warmUpScoring(LoadedModel model) {
+    static void warmUpScoring(LoadedModel model, boolean expectsRowReuse) {
         Signature signature = model.getSignature();
-        List<Message> frames = new ArrayList<>(Collections.nCopies(80, generateRequest(signature, 3, 0.5)));
-        frames.addAll(Collections.nCopies(10, generateRequest(signature, 200, 0.9)));
-        frames.add(generateRequest(signature, 0, 0));
+        List<Message> frames = new ArrayList<>(Collections.nCopies(60, generateRequest(model, 3, 0.5)));
+        frames.addAll(Collections.nCopies(4, generateRequest(model, 200, 0.9)));
+        if (expectsRowReuse) {
+            for (ReuseWarmUp.Request request : ReuseWarmUp.createRequests(signature)) {
+                frames.addAll(
+                        Collections.nCopies(2, createRequest(model, true, request.rowCount(), request.payload())));
+            }
+        }
+        frames.add(generateRequest(model, 0, 0));
         // Otherwise the first expired frame would deoptimize every leaf at once, just when they are overloaded.
         frames.add(new ScoreRequest(
                 0,
                 signature.getId(),
+                Message.ANY_VERSION,
                 false,
                 System.nanoTime(),
                 -1,
@@ -125,14 +121,14 @@ final class LeafWarmUp implements LinkListener {
                 Payload.create(FRAGMENTED_PAYLOAD_SIZE, _ -> {})));
         WarmUpBudget budget = WarmUpBudget.start(MAX_CPU_TIME, TIMEOUT);
         // The second session's handshake and first frames are then profiled too, as a real connection's will be.
-        new LeafWarmUp(model, signature, frames).sendFrames(PLAIN_FRAME_COUNT / 8, budget);
-        new LeafWarmUp(model, signature, frames).sendFrames(PLAIN_FRAME_COUNT, budget);
+        new LeafWarmUp(model, frames).sendFrames(FRAME_COUNT / 8, budget);
+        new LeafWarmUp(model, frames).sendFrames(FRAME_COUNT, budget);
         budget.logUsage("scoring");
     }
 
     void sendFrames(int frameCount, WarmUpBudget budget) {
         MeterRegistry meters = Metrics.createRegistry();
-        try (RowAssembler rows = new RowAssembler(ReuseWarmUp.CACHE_CAPACITY, meters);
+        try (RowAssembler rows = new RowAssembler(ReuseWarmUp.CACHE_CAPACITY, 0, meters);
                 EventLoops eventLoops = new EventLoops(NAME, 1)) {
             EventLoopScheduler scheduler = eventLoops.getSchedulers().getFirst();
             ModelManager models = new ModelManager(
@@ -193,7 +189,6 @@ final class LeafWarmUp implements LinkListener {
     public void onOpen(Link openedLink) {
         link = openedLink;
         openedLink.send(new Hello(Message.MIN_PROTOCOL_VERSION, Message.MAX_PROTOCOL_VERSION, IDENTITY, ""));
-        openedLink.send(new UnionDefinition(unionSignature));
     }
 
     @Override
@@ -212,17 +207,19 @@ final class LeafWarmUp implements LinkListener {
         events.add(false);
     }
 
-    static Message generateRequest(Signature signature, int rowCount, double nullFraction) {
+    static Message generateRequest(LoadedModel model, int rowCount, double nullFraction) {
+        Signature signature = model.getSignature();
         ColumnBatch batch = PayloadBuilder.buildBatch(
                 signature, new RandomValues(1, nullFraction).generateRows(signature, rowCount));
-        return createRequest(signature, false, rowCount, batch.getSegment());
+        return createRequest(model, false, rowCount, batch.getSegment());
     }
 
-    private static Message createRequest(Signature signature, boolean reusesRows, int rowCount, MemorySegment content) {
+    private static Message createRequest(LoadedModel model, boolean reusesRows, int rowCount, MemorySegment content) {
         Payload payload = copyPayload(content);
         return new ScoreRequest(
                 0,
-                signature.getId(),
+                model.getSignature().getId(),
+                model.getAnnouncement().versionId(),
                 reusesRows,
                 System.nanoTime(),
                 Integer.MAX_VALUE,

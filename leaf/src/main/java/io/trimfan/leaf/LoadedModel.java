@@ -11,13 +11,19 @@ import io.trimfan.model.Model;
 import io.trimfan.model.importer.ModelImporter;
 import io.trimfan.model.vector.BatchScorer;
 import io.trimfan.model.vector.CompiledModel;
+import io.trimfan.transport.Message;
+import io.trimfan.transport.Message.Announcement;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A model version that is ready to score. Thread-safe: each thread gets its own scorer and scratch memory. */
 public final class LoadedModel {
+    private static final AtomicInteger lastVersionId = new AtomicInteger(Message.ANY_VERSION);
+
     private final ModelVersion name;
+    private final Announcement announcement;
     private final Signature signature;
     private final CompiledModel compiledModel;
     // Unlike a ThreadLocal, this lets the scratch memory be collected together with the model.
@@ -26,6 +32,7 @@ public final class LoadedModel {
     public LoadedModel(ModelVersion name, Model model) {
         this.name = name;
         signature = model.getSignature();
+        announcement = new Announcement(lastVersionId.incrementAndGet(), name.model(), name.version(), signature);
         compiledModel = CompiledModel.compile(model);
     }
 
@@ -45,6 +52,15 @@ public final class LoadedModel {
 
     public ModelVersion getName() {
         return name;
+    }
+
+    public Announcement getAnnouncement() {
+        return announcement;
+    }
+
+    /** Its ID differs from the active version's, so that a root that missed a rollout cannot keep a replaced version in use. */
+    Announcement getStandbyAnnouncement() {
+        return new Announcement(-announcement.versionId(), name.model(), name.version(), signature);
     }
 
     public Signature getSignature() {

@@ -61,7 +61,7 @@ public final class ModelManager {
     private long releaseCount;
     private boolean withdrawn;
     private volatile ServingState state =
-            new ServingState(new DesiredState(Topology.EMPTY, null), null, List.of(), List.of(), null);
+            new ServingState(new DesiredState(Topology.EMPTY, null), null, null, List.of(), List.of(), null);
 
     public ModelManager(LeafIdentity identity, Scheduler scheduler, ModelLoader loader) {
         this.identity = identity;
@@ -113,12 +113,22 @@ public final class ModelManager {
         state = new ServingState(
                 desiredState,
                 activeModel,
+                findStandbyModel(),
                 List.copyOf(drainingModels),
                 loadedModels.keySet().stream().map(ModelVersion::version).toList(),
                 loadErrors.isEmpty()
                         ? null
                         : loadErrors.values().stream().map(LoadError::message).collect(joining("; ")));
         listeners.forEach(Runnable::run);
+    }
+
+    private @Nullable LoadedModel findStandbyModel() {
+        return loadedModels.values().stream()
+                .filter(model -> activeModel != null
+                        && !model.equals(activeModel)
+                        && model.getName().model().equals(activeModel.getName().model()))
+                .findFirst()
+                .orElse(null);
     }
 
     private void followDeployment(Deployment deployment) {

@@ -3,10 +3,8 @@ package io.trimfan.leaf;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.reuse.ReuseDecoder;
-import io.trimfan.core.reuse.TrimmedRowCache;
-import io.trimfan.transport.Message.CacheQuery;
-import io.trimfan.transport.Message.MissingRows;
+import io.trimfan.reuse.leaf.ReuseDecoder;
+import io.trimfan.reuse.leaf.TrimmedRowCache;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,18 +16,12 @@ public final class RowAssembler implements AutoCloseable {
     private final Counter reusedRows;
     private final Counter incompleteFrames;
 
-    public RowAssembler(long cacheBytes, MeterRegistry registry) {
-        cache = new TrimmedRowCache(cacheBytes);
+    /** {@code seed} must differ each time that a leaf starts. */
+    public RowAssembler(long cacheBytes, long seed, MeterRegistry registry) {
+        cache = new TrimmedRowCache(cacheBytes, seed);
         reusedRows = registry.counter("trimfan.leaf.reused.rows");
         incompleteFrames = registry.counter("trimfan.leaf.rejections", "reason", "ROW_NOT_CACHED");
-        registry.gauge("trimfan.leaf.row.cache.bytes", cache, rows ->
-                (double) rows.getStatistics().committedBytes());
-    }
-
-    MissingRows answerQuery(CacheQuery query) {
-        return new MissingRows(
-                query.requestId(),
-                cache.findMissingRows(query.signatureId(), query.keyHashes().asSegment()));
+        registry.gauge("trimfan.leaf.row.cache.bytes", cache, rows -> (double) rows.getCommittedSize());
     }
 
     /** Turns a reuse payload into columns, which are valid until this thread's next call. */

@@ -9,26 +9,43 @@ import org.jspecify.annotations.Nullable;
  * An immutable snapshot of what a leaf runs, which its sessions read without locks.
  *
  * @param activeModel the announced version, or null while the leaf accepts no new requests
+ * @param standbyModel the other loaded version, which scores only the frames that name it
  * @param drainingModels recently replaced versions, latest first, which still score the frames already on their way
  * @param error why a version that the leaf needs has not loaded
  */
 public record ServingState(
         DesiredState desiredState,
         @Nullable LoadedModel activeModel,
+        @Nullable LoadedModel standbyModel,
         List<LoadedModel> drainingModels,
         List<String> loadedVersions,
         @Nullable String error) {
-    /** Returns the version that scores a payload trimmed to {@code signatureId}. */
+    /** Returns the version that scores a payload trimmed to {@code signatureId}: the named one, or else the latest. */
     @Nullable
-    LoadedModel findModel(SignatureId signatureId) {
-        if (activeModel != null && activeModel.getSignature().getId().equals(signatureId)) {
+    LoadedModel findModel(SignatureId signatureId, int versionId) {
+        if (isNamed(activeModel, signatureId, versionId)) {
             return activeModel;
         }
+        if (versionId < 0 && isNamed(standbyModel, signatureId, versionId)) {
+            return standbyModel;
+        }
+        LoadedModel latest = hasSignature(activeModel, signatureId) ? activeModel : null;
         for (LoadedModel model : drainingModels) {
-            if (model.getSignature().getId().equals(signatureId)) {
+            if (isNamed(model, signatureId, versionId)) {
                 return model;
             }
+            latest = latest == null && hasSignature(model, signatureId) ? model : latest;
         }
-        return null;
+        return latest;
+    }
+
+    private static boolean isNamed(@Nullable LoadedModel model, SignatureId signatureId, int versionId) {
+        return model != null
+                && model.getAnnouncement().versionId() == Math.abs(versionId)
+                && hasSignature(model, signatureId);
+    }
+
+    private static boolean hasSignature(@Nullable LoadedModel model, SignatureId signatureId) {
+        return model != null && model.getSignature().getId().equals(signatureId);
     }
 }

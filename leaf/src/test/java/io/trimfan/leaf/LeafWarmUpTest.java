@@ -2,7 +2,6 @@ package io.trimfan.leaf;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.trimfan.core.catalog.Signature;
 import io.trimfan.node.WarmUpBudget;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.Message;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Timeout;
 // The warm-up's wait is not interruptible.
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LeafWarmUpTest {
-    private static final Signature SIGNATURE = LeafWarmUp.MINIMAL_MODEL.getSignature();
 
     @Test
     void failsIfConnectionClosesWhileItWaitsForAnswer() {
@@ -26,10 +24,10 @@ class LeafWarmUpTest {
 
     @Test
     void failsIfConnectionClosesWhileItIsNotWaiting() {
-        LeafWarmUp warmUp = createWarmUp(LeafWarmUp.generateRequest(SIGNATURE, 1, 0));
+        LeafWarmUp warmUp = createWarmUp(LeafWarmUp.generateRequest(LeafWarmUp.MINIMAL_MODEL, 1, 0));
         try (EventLoops eventLoops = new EventLoops("test", 1)) {
             warmUp.onOpen(new DiscardingLink(eventLoops.getSchedulers().getFirst()));
-            warmUp.onMessage(new Message.Announcement("model", "1", SIGNATURE), 0);
+            warmUp.onMessage(LeafWarmUp.MINIMAL_MODEL.getAnnouncement(), 0);
             warmUp.onClose(null);
 
             assertWarmUpFails(warmUp);
@@ -37,7 +35,7 @@ class LeafWarmUpTest {
     }
 
     private static LeafWarmUp createWarmUp(Message frame) {
-        return new LeafWarmUp(LeafWarmUp.MINIMAL_MODEL, SIGNATURE, List.of(frame));
+        return new LeafWarmUp(LeafWarmUp.MINIMAL_MODEL, List.of(frame));
     }
 
     private static void assertWarmUpFails(LeafWarmUp warmUp) {
@@ -53,11 +51,6 @@ class LeafWarmUpTest {
 
         @Override
         public boolean isWritable() {
-            return true;
-        }
-
-        @Override
-        public boolean isLocal() {
             return true;
         }
 

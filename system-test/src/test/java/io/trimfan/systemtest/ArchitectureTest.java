@@ -24,15 +24,16 @@ class ArchitectureTest {
             core      | core
             api       | api
             client    | api
+            reuse     | core
             model     | core
             node      | core
             store     | core
             ingest    | core store
-            transport | core node
+            transport | core node reuse
             registry  | core node
             launcher  | core node registry store
-            leaf      | core node registry transport model
-            root      | core node registry transport store api
+            leaf      | core node registry transport model reuse
+            root      | core node registry transport store api reuse
             bench     | core node registry store api client model launcher
             """)
     void moduleUsesOnlyItsAllowedDependencies(String module, String allowedModules) {

@@ -4,22 +4,31 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.reuse.CacheReport;
 import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that a root and a leaf say to each other. A leaf answers requests and queries in the order received. */
+/** Everything that a root and a leaf say to each other. A leaf answers requests in the order received. */
 public sealed interface Message {
     /** The oldest protocol version that this release speaks. */
     int MIN_PROTOCOL_VERSION = 1;
 
-    int MAX_PROTOCOL_VERSION = 1;
+    int MAX_PROTOCOL_VERSION = 2;
+
+    /** The first protocol version with the current reuse payloads, version IDs and {@link Standby}. */
+    int ROW_REUSE_PROTOCOL_VERSION = 2;
+
+    /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
+    int ANY_VERSION = 0;
 
     /** A message to which the leaf sends exactly one {@link Answer}. */
     sealed interface Request extends Message {}
 
     /** Proves that the leaf has received all of the oldest unanswered {@link Request}. */
-    sealed interface Answer extends Message {}
+    sealed interface Answer extends Message {
+        long requestId();
+    }
 
     /** The root's first message. It names the leaf that the root expects, so a reused port cannot answer for it. */
     record Hello(int minProtocolVersion, int maxProtocolVersion, LeafIdentity leaf, String token) implements Message {
@@ -54,8 +63,15 @@ public sealed interface Message {
         }
     }
 
-    /** What the leaf runs from now on. */
-    record Announcement(String model, String version, Signature signature) implements Message {}
+    /**
+     * What the leaf runs from now on.
+     *
+     * @param versionId stands for the model and version in this leaf's requests
+     */
+    record Announcement(int versionId, String model, String version, Signature signature) implements Message {}
+
+    /** The other version that the leaf has loaded, if any. It scores only the requests that name it. */
+    record Standby(@Nullable Announcement version) implements Message {}
 
     /** The leaf accepts no new requests, because it is draining or has no model. */
     record Withdrawal() implements Message {}
@@ -67,6 +83,7 @@ public sealed interface Message {
      * Asks for one score per row of {@code payload}.
      *
      * @param signatureId the signature that the payload is laid out by
+     * @param versionId the version to score with. If the leaf no longer has it, any version with the signature scores.
      * @param reusesRows whether the payload refers to rows in the leaf's cache, instead of holding every column
      * @param sentNanos the root's monotonic clock, from which the leaf estimates the time spent in queues
      * @param requiredBytes the size of the features that the model reads, or 0 in a resend, hedge or failover
@@ -74,6 +91,7 @@ public sealed interface Message {
     record ScoreRequest(
             long requestId,
             SignatureId signatureId,
+            int versionId,
             boolean reusesRows,
             long sentNanos,
             int timeoutMicros,
@@ -82,15 +100,22 @@ public sealed interface Message {
             Payload payload)
             implements Request {}
 
-    /** Asks which of a request's candidates the leaf has no cached row of, trimmed to {@code signatureId}. */
-    record CacheQuery(long requestId, SignatureId signatureId, Payload keyHashes) implements Request {}
+    /** A cache query or reuse payload of protocol version 1. An answer without rows makes that root send a plain frame. */
+    record ObsoleteRequest(long requestId) implements Request {}
 
-    /** The candidates of a cache query, or the rows of a score request, that the leaf's cache lacks. */
-    record MissingRows(long requestId, BitSet indexes) implements Answer {}
+    /** The rows of a reuse payload that the leaf's cache lacks. */
+    record MissingRows(
+            long requestId, BitSet rows, @Nullable CacheReport cacheReport) implements Answer {}
 
-    /** The scores of a request, with the version that computed them and that version's signature. */
+    /** The scores of a request, with the version that computed them and that version's signature. Only the answer to a reuse payload has a cache report. */
     @SuppressWarnings("ArrayRecordComponent") // Boxed scores would cost an allocation per candidate.
-    record ScoreReply(long requestId, String model, String version, SignatureId signatureId, float[] scores)
+    record ScoreReply(
+            long requestId,
+            String model,
+            String version,
+            SignatureId signatureId,
+            float[] scores,
+            @Nullable CacheReport cacheReport)
             implements Answer {}
 
     /** Rejects a request whose payload the leaf's model cannot read, and names the signature that it can. */

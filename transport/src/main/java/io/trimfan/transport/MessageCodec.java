@@ -6,8 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.reuse.CacheReport;
 import io.trimfan.transport.Message.Announcement;
-import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
 import io.trimfan.transport.Message.MissingRows;
@@ -23,8 +24,12 @@ import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.Message.Withdrawal;
 import java.nio.ByteOrder;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
-/** Converts messages to and from frames. The request path is binary; the rare control messages are JSON. */
+/**
+ * Converts messages to and from frames. The request path is binary; the rare control messages are JSON. Protocol version 2 only
+ * appends to a message's fixed fields, which a peer of version 1 does not read.
+ */
 public final class MessageCodec {
     private static final int HELLO = 1;
     private static final int WELCOME = 2;
@@ -40,6 +45,12 @@ public final class MessageCodec {
     private static final int PING = 12;
     private static final int CACHE_QUERY = 13;
     private static final int MISSING_ROWS = 14;
+    private static final int STANDBY = 15;
+
+    // The kinds of a score request's payload.
+    private static final int PLAIN_PAYLOAD = 0;
+    private static final int OBSOLETE_PAYLOAD = 1;
+    private static final int REUSE_PAYLOAD = 2;
 
     /** Enough for a reply of 1,000 scores. */
     private static final int INITIAL_BODY_CAPACITY = 5_000;
@@ -52,17 +63,13 @@ public final class MessageCodec {
         if (message instanceof ScoreRequest request) {
             header.writeLongLE(request.requestId());
             SignatureCodec.writeId(header, request.signatureId());
-            header.writeBoolean(request.reusesRows())
+            header.writeByte(request.reusesRows() ? REUSE_PAYLOAD : PLAIN_PAYLOAD)
                     .writeLongLE(request.sentNanos())
                     .writeIntLE(request.timeoutMicros())
                     .writeIntLE(request.rowCount())
-                    .writeIntLE(request.requiredBytes());
+                    .writeIntLE(request.requiredBytes())
+                    .writeIntLE(request.versionId());
             return Frame.of(SCORE_REQUEST, header, request.payload().retainView());
-        }
-        if (message instanceof CacheQuery query) {
-            header.writeLongLE(query.requestId());
-            SignatureCodec.writeId(header, query.signatureId());
-            return Frame.of(CACHE_QUERY, header, query.keyHashes().retainView());
         }
         ByteBuf body = Payload.allocateBuffer(INITIAL_BODY_CAPACITY);
         int type = writeMessage(message, header, body);
@@ -76,25 +83,35 @@ public final class MessageCodec {
             case Refusal _ -> writeJson(REFUSAL, message, body);
             case DesiredState _ -> writeJson(DESIRED_STATE, message, body);
             case Announcement announcement -> {
-                writeString(body, announcement.model());
-                writeString(body, announcement.version());
-                SignatureCodec.writeSignature(body, announcement.signature());
+                writeAnnouncement(announcement, fields, body);
                 yield ANNOUNCEMENT;
+            }
+            case Message.Standby standby -> {
+                if (standby.version() != null) {
+                    writeAnnouncement(standby.version(), fields, body);
+                }
+                yield STANDBY;
             }
             case Withdrawal _ -> WITHDRAWAL;
             case UnionDefinition definition -> {
                 SignatureCodec.writeSignature(body, definition.signature());
                 yield UNION_DEFINITION;
             }
-            case ScoreRequest _, CacheQuery _ -> throw new IllegalArgumentException("the message has its own body");
+            case ScoreRequest _ -> throw new IllegalArgumentException("the message has its own body");
+            case Message.ObsoleteRequest request -> {
+                fields.writeLongLE(request.requestId());
+                yield CACHE_QUERY;
+            }
             case MissingRows missing -> {
                 fields.writeLongLE(missing.requestId());
-                body.writeBytes(missing.indexes().toByteArray());
+                writeReport(missing.cacheReport(), fields, body);
+                body.writeBytes(missing.rows().toByteArray());
                 yield MISSING_ROWS;
             }
             case ScoreReply reply -> {
                 fields.writeLongLE(reply.requestId());
                 SignatureCodec.writeId(fields, reply.signatureId());
+                writeReport(reply.cacheReport(), fields, body);
                 writeString(body, reply.model());
                 writeString(body, reply.version());
                 writeScores(body, reply.scores());
@@ -127,38 +144,98 @@ public final class MessageCodec {
                 case WELCOME -> readJson(body, Welcome.class);
                 case REFUSAL -> readJson(body, Refusal.class);
                 case DESIRED_STATE -> readJson(body, DesiredState.class);
-                case ANNOUNCEMENT ->
-                    new Announcement(readString(body), readString(body), SignatureCodec.readSignature(body));
+                case ANNOUNCEMENT -> readAnnouncement(fields, body);
+                case STANDBY -> new Message.Standby(body.isReadable() ? readAnnouncement(fields, body) : null);
                 case WITHDRAWAL -> new Withdrawal();
                 case UNION_DEFINITION -> new UnionDefinition(SignatureCodec.readSignature(body));
-                case SCORE_REQUEST ->
-                    new ScoreRequest(
-                            fields.readLongLE(),
-                            SignatureCodec.readId(fields),
-                            fields.readBoolean(),
-                            fields.readLongLE(),
-                            fields.readIntLE(),
-                            fields.readIntLE(),
-                            fields.readIntLE(),
-                            frame.body());
-                case SCORE_REPLY ->
-                    new ScoreReply(
-                            fields.readLongLE(),
-                            readString(body),
-                            readString(body),
-                            SignatureCodec.readId(fields),
-                            readScores(body));
+                case SCORE_REQUEST -> readRequest(fields, frame.body());
+                case SCORE_REPLY -> readReply(fields, body);
                 case SIGNATURE_MISMATCH ->
                     new SignatureMismatch(fields.readLongLE(), SignatureCodec.readSignature(body));
                 case REJECTION -> new Rejection(fields.readLongLE(), RejectionReason.valueOf(readString(body)));
-                case CACHE_QUERY -> new CacheQuery(fields.readLongLE(), SignatureCodec.readId(fields), frame.body());
-                case MISSING_ROWS -> new MissingRows(fields.readLongLE(), BitSet.valueOf(body.nioBuffer()));
+                case CACHE_QUERY -> new Message.ObsoleteRequest(fields.readLongLE());
+                case MISSING_ROWS -> readMissingRows(fields, body);
                 case PING -> new Ping(fields.readLongLE());
                 default -> throw new ProtocolException("message type %d is unknown", frame.getType());
             };
         } catch (IndexOutOfBoundsException | IllegalArgumentException | TrimfanException e) {
             throw new ProtocolException("message of type %d is malformed: %s", frame.getType(), e.getMessage());
         }
+    }
+
+    private static Message readRequest(ByteBuf fields, Payload payload) {
+        long requestId = fields.readLongLE();
+        SignatureId signatureId = SignatureCodec.readId(fields);
+        int payloadKind = fields.readByte();
+        if (payloadKind == OBSOLETE_PAYLOAD) {
+            return new Message.ObsoleteRequest(requestId);
+        }
+        long sentNanos = fields.readLongLE();
+        int timeoutMicros = fields.readIntLE();
+        int rowCount = fields.readIntLE();
+        int requiredBytes = fields.readIntLE();
+        return new ScoreRequest(
+                requestId,
+                signatureId,
+                readVersionId(fields),
+                payloadKind == REUSE_PAYLOAD,
+                sentNanos,
+                timeoutMicros,
+                rowCount,
+                requiredBytes,
+                payload);
+    }
+
+    private static ScoreReply readReply(ByteBuf fields, ByteBuf body) {
+        long requestId = fields.readLongLE();
+        SignatureId signatureId = SignatureCodec.readId(fields);
+        CacheReport report = readReport(fields, body);
+        return new ScoreReply(requestId, readString(body), readString(body), signatureId, readScores(body), report);
+    }
+
+    private static MissingRows readMissingRows(ByteBuf fields, ByteBuf body) {
+        long requestId = fields.readLongLE();
+        CacheReport report = readReport(fields, body);
+        return new MissingRows(requestId, BitSet.valueOf(body.nioBuffer()), report);
+    }
+
+    private static void writeAnnouncement(Announcement announcement, ByteBuf fields, ByteBuf body) {
+        fields.writeIntLE(announcement.versionId());
+        writeString(body, announcement.model());
+        writeString(body, announcement.version());
+        SignatureCodec.writeSignature(body, announcement.signature());
+    }
+
+    private static Announcement readAnnouncement(ByteBuf fields, ByteBuf body) {
+        return new Announcement(
+                readVersionId(fields), readString(body), readString(body), SignatureCodec.readSignature(body));
+    }
+
+    private static int readVersionId(ByteBuf fields) {
+        return fields.isReadable() ? fields.readIntLE() : Message.ANY_VERSION;
+    }
+
+    private static void writeReport(@Nullable CacheReport report, ByteBuf fields, ByteBuf body) {
+        if (report != null) {
+            fields.writeLongLE(report.firstPosition())
+                    .writeIntLE(report.duplicateRowCount())
+                    .writeBoolean(report.storedAllRows());
+            body.writeShortLE(report.changes().length);
+            for (long change : report.changes()) {
+                body.writeLongLE(change);
+            }
+        }
+    }
+
+    private static @Nullable CacheReport readReport(ByteBuf fields, ByteBuf body) {
+        if (!fields.isReadable()) {
+            return null;
+        }
+        long[] changes = new long[body.readUnsignedShortLE()];
+        for (int index = 0; index < changes.length; index++) {
+            changes[index] = body.readLongLE();
+        }
+        return new CacheReport(fields.readLongLE(), changes, fields.readIntLE(), fields.readBoolean());
     }
 
     private static int writeJson(int type, Message message, ByteBuf body) {

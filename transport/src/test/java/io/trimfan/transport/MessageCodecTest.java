@@ -13,8 +13,8 @@ import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.reuse.CacheReport;
 import io.trimfan.transport.Message.Announcement;
-import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
 import io.trimfan.transport.Message.MissingRows;
@@ -53,7 +53,7 @@ class MessageCodecTest {
 
             Message decoded = MessageCodec.decode(Frame.read(bytes, Frame.MAX_BODY_LENGTH));
             assertThat(bytes.readableBytes()).isZero();
-            if (message instanceof ScoreReply) {
+            if (message instanceof ScoreReply || message instanceof MissingRows) {
                 assertThat(decoded).usingRecursiveComparison().isEqualTo(message);
             } else {
                 assertThat(decoded).isEqualTo(message);
@@ -106,16 +106,16 @@ class MessageCodecTest {
     @Test
     void framesInFlightShareOnePayloadButNotTheirHeaders() {
         Payload payload = Payload.create(100, segment -> segment.fill((byte) 7));
-        List<CacheQuery> queries = LongStream.range(0, 3)
-                .mapToObj(requestId -> new CacheQuery(requestId, SIGNATURE.getId(), payload))
+        List<ScoreRequest> requests = LongStream.range(0, 3)
+                .mapToObj(requestId -> new ScoreRequest(requestId, SIGNATURE.getId(), 1, false, 0, 0, 0, 0, payload))
                 .toList();
-        List<ByteBuf> frames = queries.stream()
-                .map(query -> MessageCodec.encode(query).joinBuffers())
+        List<ByteBuf> frames = requests.stream()
+                .map(request -> MessageCodec.encode(request).joinBuffers())
                 .toList();
 
         assertThat(frames)
                 .map(frame -> MessageCodec.decode(Frame.read(frame, Frame.MAX_BODY_LENGTH)))
-                .isEqualTo(queries);
+                .isEqualTo(requests);
         frames.forEach(ByteBuf::release);
         assertThat(payload.buffer().refCnt()).isOne();
         payload.release();
@@ -130,6 +130,13 @@ class MessageCodecTest {
         byte[] content = new byte[random.nextInt(100)];
         random.nextBytes(content);
         Payload payload = Payload.of(Unpooled.wrappedBuffer(content));
+        CacheReport report = random.nextBoolean()
+                ? null
+                : new CacheReport(
+                        random.nextLong(),
+                        random.longs(random.nextInt(5)).toArray(),
+                        random.nextInt(),
+                        random.nextBoolean());
         return List.of(
                 new Hello(1, 2, LEAF, "token"),
                 new Welcome(1, LEAF),
@@ -144,14 +151,17 @@ class MessageCodecTest {
                                 new Canary("8", 50, List.of("p0-0")),
                                 List.of("6"),
                                 List.of())),
-                new Announcement("click", "7", SIGNATURE),
+                new Announcement(3, "click", "7", SIGNATURE),
+                new Message.Standby(new Announcement(4, "click", "6", SIGNATURE)),
+                new Message.Standby(null),
                 new Withdrawal(),
-                new CacheQuery(random.nextLong(), SIGNATURE.getId(), payload),
-                new MissingRows(random.nextLong(), BitSet.valueOf(content)),
+                new Message.ObsoleteRequest(random.nextLong()),
+                new MissingRows(random.nextLong(), BitSet.valueOf(content), report),
                 new UnionDefinition(SIGNATURE),
                 new ScoreRequest(
                         random.nextLong(),
                         SIGNATURE.getId(),
+                        random.nextInt(),
                         random.nextBoolean(),
                         random.nextLong(),
                         random.nextInt(),
@@ -159,7 +169,12 @@ class MessageCodecTest {
                         random.nextInt(),
                         payload),
                 new ScoreReply(
-                        random.nextLong(), "click", "7", SIGNATURE.getId(), new float[] {random.nextFloat(), -0f}),
+                        random.nextLong(),
+                        "click",
+                        "7",
+                        SIGNATURE.getId(),
+                        new float[] {random.nextFloat(), -0f},
+                        report),
                 new SignatureMismatch(random.nextLong(), SIGNATURE),
                 new Rejection(random.nextLong(), RejectionReason.EXPIRED),
                 new Ping(random.nextLong()));

@@ -1,11 +1,13 @@
 package io.trimfan.cli.node;
 
+import io.trimfan.leaf.LeafMemory;
 import io.trimfan.leaf.LeafOptions;
 import io.trimfan.leaf.LeafServer;
 import io.trimfan.node.NodeOptions;
 import io.trimfan.node.OldGenerationCollector;
 import io.trimfan.root.engine.RowReuse;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,22 +34,25 @@ public final class LeafCommand implements Callable<Integer> {
     @Option(
             names = "--row-cache-megabytes",
             paramLabel = "N",
-            description = "The limit of the off-heap cache for row reuse, from 1 to 4096. Default: 256.")
-    private int rowCacheMegabytes = 256;
+            description =
+                    "The limit of the off-heap cache for row reuse, from 1 to 32768. Default: a quarter of the memory, up to 8192.")
+    private @Nullable Integer rowCacheMegabytes;
 
     @Option(
             names = "--row-reuse",
             paramLabel = "on|off|auto",
             description =
-                    "The roots' setting. The leaf starts faster if they do not reuse rows, and accepts reuse anyway. Default: auto, which expects none on a loopback address.")
+                    "The roots' setting. The leaf starts faster if they do not reuse rows, and accepts reuse anyway. Default: auto, which is on.")
     private RowReuse rowReuse = RowReuse.AUTO;
 
     @Override
     public Integer call() throws InterruptedException {
         NodeOptions node = nodeFlags.toOptions();
-        boolean expectsRowReuse = rowReuse.isEnabled(node.isLoopback());
+        long rowCacheBytes = rowCacheMegabytes == null
+                ? LeafMemory.getDefaultRowCacheBytes(rowReuse.isEnabled())
+                : (long) rowCacheMegabytes << 20;
         LeafServer server =
-                new LeafServer(new LeafOptions(node, partition, adminPort, rowCacheMegabytes, expectsRowReuse));
+                new LeafServer(new LeafOptions(node, partition, adminPort, rowCacheBytes, rowReuse.isEnabled()));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         OldGenerationCollector.startThread();
         server.start();

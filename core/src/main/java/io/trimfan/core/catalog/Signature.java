@@ -12,10 +12,12 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class Signature {
     private final List<Feature> features;
     private final Map<String, Integer> indexByName = new HashMap<>();
+    private final Set<Scope> scopes = EnumSet.noneOf(Scope.class);
     private final SignatureId id;
 
     private Signature(List<Feature> features) {
         this.features = features;
         for (Feature feature : features) {
+            scopes.add(feature.scope());
             if (indexByName.put(feature.name(), indexByName.size()) != null) {
                 throw invalidArgument("feature '%s' has two different definitions", feature.name());
             }
@@ -51,6 +55,10 @@ public final class Signature {
     @JsonValue
     public List<Feature> getFeatures() {
         return features;
+    }
+
+    public boolean readsScope(Scope scope) {
+        return scopes.contains(scope);
     }
 
     public List<Feature> getFeaturesExcept(Scope scope) {

@@ -1,6 +1,5 @@
 package io.trimfan.core.column;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -225,26 +224,6 @@ public final class ColumnBatch {
             values.put(feature.name(), getValue(values.size(), row));
         }
         return values;
-    }
-
-    /** Returns a view of columns {@code [fromColumn, toColumn)} of whichever payload is wrapped, for copying them. */
-    public ColumnRun selectColumns(int fromColumn, int toColumn) {
-        checkState(payloadSignature.equals(modelSignature), "the payload has columns that the model does not read");
-        return new ColumnRun() {
-            @Override
-            public long getValueSize() {
-                return (long) valueOffsets[toColumn] - valueOffsets[fromColumn];
-            }
-
-            @Override
-            public void writeColumns(PayloadWriter writer) {
-                for (long bit = firstBits[fromColumn]; bit < firstBits[toColumn]; bit += Integer.SIZE) {
-                    int bitCount = (int) Math.min(firstBits[toColumn] - bit, Integer.SIZE);
-                    writer.appendBits(getPresenceBits(bit) & Bytes.getLowMask(bitCount), bitCount);
-                }
-                writer.appendValues(segment.asSlice(valueOffsets[fromColumn], getValueSize()));
-            }
-        };
     }
 
     private long getPresenceBits(long firstBit) {

@@ -35,12 +35,6 @@ public final class PayloadWriter {
         valueOffset += size;
     }
 
-    void appendValues(MemorySegment source) {
-        int size = (int) source.byteSize();
-        payload.put(valueOffset, source.asByteBuffer(), 0, size);
-        valueOffset += size;
-    }
-
     public void appendPresence(boolean present) {
         appendBits(present ? 1 : 0, 1);
     }
@@ -69,7 +63,7 @@ public final class PayloadWriter {
     }
 
     // Requires bitCount < 64, and no higher bit set in bits.
-    void appendBits(long bits, int bitCount) {
+    private void appendBits(long bits, int bitCount) {
         pendingBits |= bits << pendingBitCount;
         pendingBitCount += bitCount;
         if (pendingBitCount >= Long.SIZE) {

@@ -34,19 +34,21 @@ public final class GroupLayout {
 
     private static final int[] WIDTHS = {8, 4, 2, 1};
 
-    record FixedSection(int width, int offset, int size) {
-        boolean contains(int valueOffset) {
+    /** The non-nullable elements of one {@code width}, which take {@code size} bytes at {@code offset}. */
+    public record FixedSection(int width, int offset, int size) {
+        public boolean contains(int valueOffset) {
             return valueOffset >= offset && valueOffset < offset + size;
         }
     }
 
-    record SparseSection(int width, int firstBit, int bitCount) {
+    /** The nullable scalars of one {@code width}, which have consecutive presence bits. */
+    public record SparseSection(int width, int firstBit, int bitCount) {
         int countValues(byte[] bytes, int groupOffset) {
             return Bytes.countBits(bytes, groupOffset + firstBit / Byte.SIZE, bitCount);
         }
 
         /** Returns up to 64 presence bits, from the section's {@code bit}, which is a multiple of 8. */
-        long getPresenceWord(byte[] bytes, int groupOffset, int bit) {
+        public long getPresenceWord(byte[] bytes, int groupOffset, int bit) {
             return Bytes.getBits(bytes, groupOffset + ((firstBit + bit) >>> 3), bitCount - bit);
         }
     }
@@ -201,13 +203,45 @@ public final class GroupLayout {
         return position == size;
     }
 
-    boolean isPresent(int featureIndex, byte[] bytes, int groupOffset) {
+    public List<FixedSection> getFixedSections() {
+        return List.of(fixedSections);
+    }
+
+    public List<SparseSection> getSparseSections() {
+        return List.of(sparseSections);
+    }
+
+    /** Returns the indexes of the features in the variable section. */
+    public int[] getVariableFeatures() {
+        return variableFeatures.clone();
+    }
+
+    /** Returns the offset of a feature in a packed group, or -1 if it is outside the fixed sections. */
+    public int getFixedOffset(int featureIndex) {
+        return fixedOffsets[featureIndex];
+    }
+
+    /** Returns the index of the feature that has presence bit {@code bit}. */
+    public int getFeatureOfBit(int bit) {
+        return featureByBit[bit];
+    }
+
+    /** Returns the number of bits in a packed group that belong to no feature. */
+    public int getPaddingBitCount() {
+        return paddingBits.length;
+    }
+
+    public int getPrefixSize() {
+        return prefixSize;
+    }
+
+    public boolean isPresent(int featureIndex, byte[] bytes, int groupOffset) {
         int bit = presenceBits[featureIndex];
         return bit < 0 || Bytes.isBitSet(bytes, groupOffset, bit);
     }
 
     /** Returns the size of the non-null value at {@code valueOffset}, including the length of a list or string. */
-    int getVariableSize(int featureIndex, byte[] bytes, int valueOffset) {
+    public int getVariableSize(int featureIndex, byte[] bytes, int valueOffset) {
         Feature feature = features[featureIndex];
         return feature.isVariableLength()
                 ? Integer.BYTES

@@ -66,11 +66,6 @@ public final class GroupTrimmer {
         targetWordOffsets = targetOffsets.build().toArray();
     }
 
-    /** Returns the number of bits in a trimmed group that belong to no feature. */
-    public int getPaddingBitCount() {
-        return target.paddingBits.length;
-    }
-
     /** Returns how many bytes of the output {@link #trimGroup} may overwrite. */
     public static int getOutputCapacity(byte[] input, int inputOffset) {
         return RowFormat.getGroupSize(input, inputOffset) + Long.BYTES;

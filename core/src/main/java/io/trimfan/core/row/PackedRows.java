@@ -22,7 +22,7 @@ public record PackedRows(GroupLayout layout, byte[][] arrays, int[] offsets, int
     }
 
     /** Starts loading a row into the CPU cache, and returns a value for {@link Prefetch#consumeSum}. */
-    public int touchRow(int row) {
+    private int touchRow(int row) {
         int size = Math.min(RowFormat.getGroupSize(arrays[row], offsets[row]), MAX_PREFETCH_SIZE);
         return Prefetch.touchLines(arrays[row], offsets[row], offsets[row] + size);
     }

@@ -33,6 +33,13 @@ public record FeatureSnapshot(
         return candidates.getCount();
     }
 
+    /** Returns the size of the stored and cold-start rows that a candidate's values can come from. */
+    public int getCandidateSize(int index) {
+        Row stored = candidates.rows()[index];
+        return (stored == null ? 0 : stored.getByteSize())
+                + coldStart.getRow(Scope.CANDIDATE).getByteSize();
+    }
+
     /** Estimates the size of the rows as stored, which is close to that of an untrimmed payload, from a sample. */
     public long estimateStoredBytes() {
         return user.estimateByteSize() + candidates.estimateByteSize();
@@ -65,8 +72,7 @@ public record FeatureSnapshot(
     }
 
     /** Returns the stored or cold-start row that holds an entity's group, or null if the group is absent. */
-    @Nullable
-    Row findRow(Scope scope, int index, String groupName) {
+    public @Nullable Row findRow(Scope scope, int index, String groupName) {
         FetchedRows fetched = getRows(scope);
         Row stored = fetched.rows()[index];
         if (stored != null && stored.hasGroup(groupName)) {

@@ -46,6 +46,34 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
         return row == null ? 0 : row.getRevision();
     }
 
+    /** Whether the entity at {@code index} has no row, or one with its values. */
+    public boolean hasValues(int index) {
+        Row row = rows[index];
+        return row == null || row.hasValues();
+    }
+
+    public BitSet findRowsWithoutValues() {
+        BitSet indexes = new BitSet(0);
+        for (int index = 0; index < rows.length; index++) {
+            if (!hasValues(index)) {
+                indexes.set(index);
+            }
+        }
+        return indexes;
+    }
+
+    /** Returns a copy with the rows of {@code loaded} at {@code indexes}, or null unless each is the same revision. */
+    public @Nullable FetchedRows mergeValues(int[] indexes, FetchedRows loaded) {
+        @Nullable Row[] merged = rows.clone();
+        for (int position = 0; position < indexes.length; position++) {
+            if (loaded.getRevision(position) != getRevision(indexes[position]) || !loaded.hasValues(position)) {
+                return null;
+            }
+            merged[indexes[position]] = loaded.rows[position];
+        }
+        return new FetchedRows(ids, merged, failedIndexes);
+    }
+
     long estimateByteSize() {
         int sampleCount = Math.min(rows.length, SAMPLE_ROW_COUNT);
         long sampleSize = 0;

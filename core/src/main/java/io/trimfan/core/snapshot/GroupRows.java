@@ -1,5 +1,7 @@
 package io.trimfan.core.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.GroupLayout;
@@ -19,14 +21,21 @@ final class GroupRows {
 
     private final List<Variant> variants = new ArrayList<>(1);
     private final BitSet absentEntities = new BitSet(0);
-    private final byte[][] arrays;
-    private final int[] offsets;
+    private final int count;
+
+    /** Consecutive entities whose rows have one shape, and the group at {@code groupIndex}. */
+    private record Run(Row firstRow, int groupIndex, int fromIndex, int toIndex) {}
+
+    private final List<Run> runs = new ArrayList<>(1);
+    private final @Nullable Row[] storedRows;
+
+    // Filled on first use, because a reuse payload reads few rows, and the others may have no values.
+    private byte[][] arrays = new byte[0][];
+    private int[] offsets = new int[0];
 
     GroupRows(FeatureSnapshot snapshot, Scope scope, String groupName) {
-        int count = snapshot.getRows(scope).getCount();
-        arrays = new byte[count][];
-        offsets = new int[count];
-        @Nullable Row[] storedRows = snapshot.getRows(scope).rows();
+        count = snapshot.getRows(scope).getCount();
+        storedRows = snapshot.getRows(scope).rows();
         for (int index = 0; index < count; ) {
             Row row = snapshot.findRow(scope, index, groupName);
             if (row == null) {
@@ -34,14 +43,12 @@ final class GroupRows {
                 continue;
             }
             // Nearly all rows have one shape, so the group is looked up once for a run of them.
-            int groupIndex = row.indexOfGroup(groupName);
-            int firstIndex = index;
-            for (Row next = row;
-                    next != null && next.hasSameShape(row);
-                    next = index < count ? storedRows[index] : null) {
-                arrays[index] = next.getBytes();
-                offsets[index++] = next.getGroupOffset(groupIndex);
+            int firstIndex = index++;
+            while (index < count && hasShape(storedRows[index], row)) {
+                index++;
             }
+            int groupIndex = row.indexOfGroup(groupName);
+            runs.add(new Run(row, groupIndex, firstIndex, index));
             getVariant(row.getLayout(groupIndex)).entities().set(firstIndex, index);
         }
     }
@@ -56,11 +63,30 @@ final class GroupRows {
 
     /** Returns the rows of {@code entities}, each of which has every feature of {@code run}. */
     PackedRows selectRows(int[] entities, FeatureRun run) {
+        if (arrays.length == 0) {
+            locateGroups();
+        }
         if (variants.size() > 1) {
             return repackRows(entities, run);
         }
         PackedRows rows = new PackedRows(variants.getFirst().layout(), arrays, offsets, arrays.length);
         return entities.length == arrays.length ? rows : rows.selectRows(entities);
+    }
+
+    private static boolean hasShape(@Nullable Row row, Row example) {
+        return row != null && row.hasSameShape(example);
+    }
+
+    private void locateGroups() {
+        arrays = new byte[count][];
+        offsets = new int[count];
+        for (Run run : runs) {
+            for (int index = run.fromIndex; index < run.toIndex; index++) {
+                Row row = index == run.fromIndex ? run.firstRow : requireNonNull(storedRows[index]);
+                arrays[index] = row.getBytes();
+                offsets[index] = row.getGroupOffset(run.groupIndex);
+            }
+        }
     }
 
     private PackedRows repackRows(int[] entities, FeatureRun run) {
@@ -84,7 +110,7 @@ final class GroupRows {
                 return variant;
             }
         }
-        variants.add(new Variant(layout, new BitSet(arrays.length)));
+        variants.add(new Variant(layout, new BitSet(count)));
         return variants.getLast();
     }
 }

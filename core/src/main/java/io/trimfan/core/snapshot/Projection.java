@@ -7,7 +7,6 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnRun;
 import io.trimfan.core.column.PayloadColumns;
 import io.trimfan.core.column.PresenceCount;
-import io.trimfan.core.row.PackedRows;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,21 +80,19 @@ public final class Projection {
         return loadColumns(otherRuns, plan.nonCandidatePresenceCount());
     }
 
-    /**
-     * Returns the untrimmed rows of each candidate group that the signature reads, in canonical order. The list is empty
-     * if there are no rows, or if an inline value replaces one of the candidate features.
-     */
-    public List<PackedRows> getCandidateGroups() {
-        List<PackedRows> groups = new ArrayList<>();
+    /** Whether the payload has candidate features, none of which the caller has replaced with an inline value. */
+    public boolean readsStoredCandidates() {
         for (FeatureRun run : runs) {
-            if (run.getScope() == Scope.CANDIDATE) {
-                if (getRowCount() == 0 || run.getInlineColumn() != null) {
-                    return List.of();
-                }
-                groups.add(index.getGroupRows(run).selectRows(selection.candidateByRow, run));
+            if (run.getScope() == Scope.CANDIDATE && run.getInlineColumn() != null) {
+                return false;
             }
         }
-        return groups;
+        return getRowCount() > 0 && getSignature().readsScope(Scope.CANDIDATE);
+    }
+
+    /** Whether {@code other} has the same candidates of the same snapshot. */
+    public boolean hasSameRows(Projection other) {
+        return selection.equals(other.selection);
     }
 
     private PayloadColumns getPayload() {

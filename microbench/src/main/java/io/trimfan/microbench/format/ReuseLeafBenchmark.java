@@ -2,15 +2,16 @@ package io.trimfan.microbench.format;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.reuse.ReuseDecoder;
-import io.trimfan.core.reuse.ReuseEncoder;
-import io.trimfan.core.reuse.ReusePayload;
-import io.trimfan.core.reuse.RowQuery;
-import io.trimfan.core.reuse.TrimmedRowCache;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.Projector;
+import io.trimfan.reuse.ReuseFormat;
+import io.trimfan.reuse.leaf.ReuseDecoder;
+import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.reuse.root.ReuseEncoder;
+import io.trimfan.reuse.root.ReusePayload;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
@@ -21,37 +22,47 @@ import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.TearDown;
 
 /**
- * A leaf's time to turn one reuse payload of 900 rows into the plain one. The cache is full, cached rows come from DRAM,
- * and every inline row is new and evicts another.
+ * A leaf's time to turn one reuse payload of 900 rows into the plain one, with 3% of the rows inline. Cached rows come from
+ * DRAM. {@link PackedRowCache} is the layout that lost.
  */
 @SuppressWarnings("NullAway.Init") // JMH initializes the fields.
 public class ReuseLeafBenchmark extends ColdCacheBenchmark {
+    private static final int ROW_COUNT = 900;
+
     /** The main job's models 0, 7 and 1 read 8%, 23% and 35% of the features. */
     @Param("7")
     public int model;
 
-    @Param("0.15")
+    @Param("MAIN")
+    public DataShape shape;
+
+    @Param("0.03")
     public double inlineFraction;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Projector projector = new Projector();
     private final ReuseEncoder encoder = new ReuseEncoder();
-    private final TrimmedRowCache cache = new TrimmedRowCache(256 << 20);
+    private final TrimmedRowCache cache = new TrimmedRowCache(1 << 30, 1);
     private final ReuseDecoder decoder = new ReuseDecoder(cache);
-    private final MemorySegment buffer = Arena.ofAuto().allocate(1 << 20);
-    private final double[] expiryById = new double[RequestPool.CANDIDATE_COUNT];
+    private final MemorySegment buffer = Arena.ofAuto().allocate(4 << 20);
     private RequestPool requests;
     private Signature signature;
+    private PackedRowCache packedRows;
+    private FeatureSnapshot snapshot;
     private MemorySegment payload;
-    private MemorySegment query;
 
     @Setup
-    public void fillCache() {
-        requests = new RequestPool(DataShape.MAIN, 900);
+    public void fillCaches() {
+        requests = new RequestPool(shape, ROW_COUNT);
         signature = requests.getSignatures().get(model);
-        while (cache.getStatistics().revolutionCount() < 2) {
-            encodePayload();
-            decodePayload();
+        packedRows = new PackedRowCache(signature, RequestPool.CANDIDATE_COUNT);
+        for (int index = 0; index < RequestPool.SNAPSHOT_COUNT; index++) {
+            snapshot = requests.getNextSnapshot();
+            packedRows.insertRows(snapshot.candidates());
+            BitSet allRows = new BitSet();
+            allRows.set(0, ROW_COUNT);
+            encodePayload(snapshot, allRows);
+            decodeConvertedRows();
         }
     }
 
@@ -63,41 +74,35 @@ public class ReuseLeafBenchmark extends ColdCacheBenchmark {
     @Override
     public void evictCpuCaches() {
         super.evictCpuCaches();
-        encodePayload();
-    }
-
-    @Benchmark
-    public ReuseDecoder.Assembled decodePayload() {
-        return (ReuseDecoder.Assembled) decoder.decodePayload(signature, payload, 900);
-    }
-
-    @Benchmark
-    public int answerQueryAndDecodePayload() {
-        return cache.findMissingRows(signature.getId(), query).cardinality()
-                + decodePayload().reusedRowCount();
-    }
-
-    private void encodePayload() {
-        FeatureSnapshot snapshot = requests.getNextSnapshot();
-        BitSet inlineRows = ReuseRootBenchmark.drawRows(random, inlineFraction);
+        snapshot = requests.getNextSnapshot();
         long[] ids = snapshot.candidates().ids().clone();
-        double position = cache.getStatistics().revolutionCount();
-        for (int row = 0; row < ids.length; row++) {
-            if (inlineRows.get(row)) {
+        BitSet inlineRows = new BitSet();
+        for (int row = 0; row < ROW_COUNT; row++) {
+            if (random.nextDouble() < inlineFraction) {
+                inlineRows.set(row);
                 ids[row] = random.nextLong();
-            } else {
-                inlineRows.set(row, expiryById[(int) ids[row]] <= position);
-                expiryById[(int) ids[row]] = position + TrimmedRowCache.RETENTION_REVOLUTIONS;
             }
         }
         FetchedRows candidates = FetchedRows.of(ids, snapshot.candidates().rows());
-        snapshot = new FeatureSnapshot(snapshot.user(), candidates, snapshot.inline(), snapshot.coldStart());
-        ReusePayload encoded = requireNonNull(encoder.preparePayload(projector.project(snapshot, signature)));
-        encoded.writeSharedPart(buffer);
-        encoded.writeInlinePart(inlineRows, buffer.asSlice(encoded.getSharedSize()));
-        payload = buffer.asSlice(0, (long) encoded.getSharedSize() + encoded.getInlineSize(inlineRows));
-        encoded.release();
-        query = buffer.asSlice(payload.byteSize(), RowQuery.getSize(snapshot));
-        RowQuery.write(snapshot, query);
+        encodePayload(
+                new FeatureSnapshot(snapshot.user(), candidates, snapshot.inline(), snapshot.coldStart()), inlineRows);
+    }
+
+    @Benchmark
+    @CanIgnoreReturnValue
+    public ReuseDecoder.Assembled decodeConvertedRows() {
+        return (ReuseDecoder.Assembled) decoder.decodePayload(signature, payload, ROW_COUNT);
+    }
+
+    /** Leaves out the index, the digest, insertions and the shared columns, which the other benchmark includes. */
+    @Benchmark
+    public int decodePackedRows() {
+        return packedRows.writeColumns(snapshot.candidates().ids(), buffer);
+    }
+
+    private void encodePayload(FeatureSnapshot source, BitSet inlineRows) {
+        ReusePayload encoded = requireNonNull(encoder.preparePayload(projector.project(source, signature)));
+        payload = buffer.asSlice(0, encoded.getSize(inlineRows));
+        encoded.writePayload(inlineRows, ReuseFormat.NO_POSITION, payload);
     }
 }

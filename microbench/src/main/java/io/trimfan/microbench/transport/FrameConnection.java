@@ -13,6 +13,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.trimfan.bench.roofline.CongestionControl;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.transport.Frame;
+import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.ScoreReply;
 import io.trimfan.transport.Message.ScoreRequest;
 import io.trimfan.transport.MessageCodec;
@@ -58,6 +59,7 @@ final class FrameConnection {
         return MessageCodec.encode(new ScoreRequest(
                 nextRequestId++,
                 SIGNATURE_ID,
+                Message.ANY_VERSION,
                 false,
                 System.nanoTime(),
                 TIMEOUT_MICROS,

@@ -43,6 +43,6 @@ record ScoreArguments(
         if (protocolTimeout != null) {
             timeout = Comparators.min(timeout, protocolTimeout);
         }
-        return new ScoreQuery(userId, candidateIds, features, timeout, partitions, models);
+        return new ScoreQuery(userId, candidateIds, features, timeout, partitions, models, debug);
     }
 }

@@ -10,5 +10,6 @@ record EngineContext(
         EngineSettings settings,
         ClusterView view,
         RowCache rowCache,
+        TransferPolicy transfers,
         AdmissionController admission,
         RootMetrics metrics) {}

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.snapshot.FeatureSnapshot;
-import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.replica.LeafConnection;
@@ -21,54 +20,52 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one snapshot to every target partition, and collects the answers until all are in or the response is due. */
-final class FanOut {
+final class FanOut implements PartitionCall.Listener {
     private static final long FIRST_CHECK_DELAY_NANOS = MILLISECONDS.toNanos(10);
     private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
     /** With fewer partitions, failed replicas could account for three quarters of the calls. */
     private static final int MIN_COMPARABLE_CALL_COUNT = 8;
 
-    /**
-     * What every frame of a fan-out has in common.
-     *
-     * @param groups the groups that the snapshot's rows were checked for
-     */
-    record Input(
-            long requestId,
-            FeatureSnapshot snapshot,
-            RequiredGroups groups,
-            long timeoutNanos,
-            long responseDueNanos) {}
-
     interface Listener {
         /** Asks for a new fan-out with a newer snapshot. If this returns true, there are no further calls. */
         boolean tryRestart();
 
         void onResult(ScoreResult result);
+
+        void onError(RuntimeException error);
     }
 
     private final EngineContext context;
     private final Lane lane;
-    private final Input input;
+    private final FanOutInput input;
     private final Listener listener;
     private final PayloadFactory payloads;
+    private final CallContext callContext;
     private final List<PartitionCall> calls = new ArrayList<>();
     private Scheduler.@Nullable ScheduledTask timer;
     private int pendingCount;
+
     private long startNanos;
     private long quartileLatencyNanos;
-    private long firstSendNanos;
+
     private long lastSendNanos;
-    private long sentBytes;
-    private long requiredBytes;
+
     private boolean finished;
 
-    FanOut(EngineContext context, Lane lane, Input input, Listener listener) {
+    FanOut(EngineContext context, Lane lane, FanOutInput input, FeatureSnapshot snapshot, Listener listener) {
         this.context = context;
         this.lane = lane;
         this.input = input;
         this.listener = listener;
-        payloads = new PayloadFactory(lane, input.snapshot);
+        payloads = new PayloadFactory(lane, snapshot);
+        callContext = new CallContext(
+                context,
+                lane.scheduler(),
+                input,
+                payloads,
+                new ValueLoader(context.rowCache(), lane, input, payloads, this::runStep),
+                new FrameSender(context.metrics(), lane.scheduler(), input, payloads));
     }
 
     void start(List<PartitionTarget> targets) {
@@ -76,9 +73,10 @@ final class FanOut {
         lastSendNanos = startNanos;
         pendingCount = targets.size();
         for (PartitionTarget target : targets) {
-            calls.add(new PartitionCall(this, target, lane.connections().getReplicaSet(target.partition())));
+            calls.add(
+                    new PartitionCall(callContext, target, lane.connections().getReplicaSet(target.partition()), this));
         }
-        if (input.responseDueNanos - startNanos <= 0) {
+        if (input.responseDueNanos() - startNanos <= 0) {
             finish();
             return;
         }
@@ -90,10 +88,9 @@ final class FanOut {
         }
         if (!finished) {
             lastSendNanos = getNanoTime();
-            context.metrics().recordStage(Stage.FIRST_SEND, firstSendNanos - startNanos);
+
             context.metrics().recordStage(Stage.LAST_SEND, lastSendNanos - startNanos);
             scheduleCheck(FIRST_CHECK_DELAY_NANOS);
-            reportProgress();
         }
     }
 
@@ -106,94 +103,76 @@ final class FanOut {
                 sendsBySignature
                         .computeIfAbsent(
                                 requireNonNull(connection.getAnnouncement()).signature(), _ -> new ArrayList<>())
-                        .add(() -> call.sendAttempt(connection, AttemptKind.FIRST));
+                        .add(() -> call.startAttempt(connection, AttemptKind.FIRST));
             }
         }
         sendsBySignature.values().forEach(sends -> sends.forEach(Runnable::run));
     }
 
-    /**
-     * Whether another frame may be sent. A signature announced since the fetch may read a group that the snapshot's
-     * cached rows predate, in which case this abandons the fan-out for a new one.
-     */
-    boolean prepareSend() {
-        if (input.responseDueNanos - getNanoTime() <= 0) {
+    /** A signature announced since the fetch may read a group that the snapshot's cached rows predate. */
+    @Override
+    public boolean prepareSend(Signature signature) {
+        if (input.responseDueNanos() - getNanoTime() <= 0) {
             finish();
         }
-        if (!finished && hasNewGroups() && listener.tryRestart()) {
+        if (context.view().getRequiredGroups().extendedNanos() == input.groups().extendedNanos()) {
+            return !finished;
+        }
+        requestRestart();
+        return !finished && input.groups().coversFeatures(signature.getFeatures());
+    }
+
+    @Override
+    public void requestRestart() {
+        if (!finished && listener.tryRestart()) {
             stop();
         }
-        return !finished;
     }
 
-    /** Whether the snapshot's rows were checked for the groups of {@code signature}, so that an absence is real. */
-    boolean isSnapshotValidFor(Signature signature) {
-        return !hasNewGroups() || input.groups.coversFeatures(signature.getFeatures());
-    }
-
-    private boolean hasNewGroups() {
-        return context.view().getRequiredGroups().extendedNanos() != input.groups.extendedNanos();
-    }
-
-    void recordFrame(long sentNanos, int frameLength, int requiredByteCount) {
-        if (sentBytes == 0) {
-            firstSendNanos = sentNanos;
-        }
-        sentBytes += frameLength;
-        requiredBytes += requiredByteCount;
-    }
-
-    void onCallCompleted() {
+    @Override
+    public void onCallCompleted() {
         if (!hasQuartileAnswered()) {
             quartileLatencyNanos = getNanoTime() - startNanos;
         }
-        pendingCount--;
-        reportProgress();
-    }
-
-    boolean isFinished() {
-        return finished;
-    }
-
-    Input getInput() {
-        return input;
-    }
-
-    PayloadFactory getPayloads() {
-        return payloads;
-    }
-
-    long getNanoTime() {
-        return lane.scheduler().getNanoTime();
-    }
-
-    EngineContext getContext() {
-        return context;
-    }
-
-    private void reportProgress() {
-        if (pendingCount == 0) {
+        if (--pendingCount == 0) {
             finish();
         }
+    }
+
+    private void runStep(Runnable step) {
+        try {
+            if (!finished) {
+                step.run();
+            }
+        } catch (RuntimeException e) {
+            stop();
+            listener.onError(e);
+        }
+    }
+
+    private long getNanoTime() {
+        return lane.scheduler().getNanoTime();
     }
 
     private void scheduleCheck(long delayNanos) {
         long nowNanos = getNanoTime();
-        long checkNanos = nowNanos + Math.min(delayNanos, input.responseDueNanos - nowNanos);
+        long checkNanos = nowNanos + Math.min(delayNanos, input.responseDueNanos() - nowNanos);
         timer = lane.scheduler().schedule(checkNanos - nowNanos, () -> checkProgress(checkNanos));
     }
 
     // Lateness is judged as of the scheduled time, since only the answers that had arrived by then are sure to be read.
     private void checkProgress(long checkNanos) {
-        if (input.responseDueNanos - getNanoTime() <= 0) {
+        if (input.responseDueNanos() - getNanoTime() <= 0) {
             finish();
             return;
         }
         scheduleCheck(Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
-        if (!isDelayShared(checkNanos)) {
-            boolean overloaded = context.admission().isOverloaded();
-            calls.forEach(call -> call.hedgeIfLate(checkNanos, overloaded));
+        if (isDelayShared(checkNanos)) {
+            return;
         }
+        HedgePolicy.Conditions conditions = new HedgePolicy.Conditions(
+                checkNanos, input.timeoutNanos(), context.admission().isOverloaded());
+        calls.forEach(call -> call.hedgeIfLate(conditions));
     }
 
     /**
@@ -225,15 +204,14 @@ final class FanOut {
             }
         }
         listener.onResult(new ScoreResult(
-                HexFormat.of().toHexDigits(input.requestId), results, missingPartitions, input.snapshot));
+                HexFormat.of().toHexDigits(input.requestId()), results, missingPartitions, payloads.getSnapshot()));
     }
 
     private void stop() {
         finished = true;
         calls.forEach(PartitionCall::abandonAttempts);
         payloads.releasePayloads();
-        context.metrics().recordStage(Stage.PROJECTION, payloads.getBuildNanos());
-        context.metrics().recordBytes(sentBytes, requiredBytes, input.snapshot.estimateStoredBytes() * calls.size());
+        callContext.frames().recordTotals(startNanos, calls.size());
         if (timer != null) {
             timer.cancel();
         }

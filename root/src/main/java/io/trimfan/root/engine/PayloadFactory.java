@@ -1,15 +1,13 @@
 package io.trimfan.root.engine;
 
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.reuse.ReusePayload;
-import io.trimfan.core.reuse.RowQuery;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
+import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.reuse.root.SentRows;
 import io.trimfan.transport.Payload;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,114 +15,79 @@ import org.jspecify.annotations.Nullable;
  * signature's columns return the same payload.
  */
 final class PayloadFactory {
-    /** The reuse form of a signature's payload. Its content's size is an estimate, which needs no transposition. */
-    record ReusableRows(ReusePayload rows, PayloadContent content) {}
-
     private final Lane lane;
-    private final FeatureSnapshot snapshot;
     private final Map<Signature, PayloadContent> columnContents = new HashMap<>();
-    private final Map<Signature, ReusableRows> reusableRows = new HashMap<>();
-    private @Nullable Payload query;
+    private FeatureSnapshot snapshot;
     private @Nullable Payload latestPayload;
+
     /** The signature of {@code latestPayload}, if that holds columns. */
     private @Nullable Signature latestSignature;
-
-    private long buildNanos;
 
     PayloadFactory(Lane lane, FeatureSnapshot snapshot) {
         this.lane = lane;
         this.snapshot = snapshot;
     }
 
+    FeatureSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    /** Continues with a snapshot of the same revisions, in which more rows have their values. */
+    void replaceSnapshot(FeatureSnapshot replacement) {
+        lane.projector().releaseSnapshot(snapshot);
+        snapshot = replacement;
+    }
+
+    /** Whether {@code signature} gets candidate features, and all of them from the store. */
+    boolean readsStoredCandidates(Signature signature) {
+        return projectSnapshot(signature).readsStoredCandidates();
+    }
+
     PayloadContent describeColumns(Signature signature) {
-        return columnContents.computeIfAbsent(
-                signature,
-                _ -> timeBuild(() -> {
-                    Projection projection = projectSnapshot(signature);
-                    return new PayloadContent(
-                            projection.getRowCount(), projection.getRequiredBytes(), projection.getUnscored());
-                }));
-    }
-
-    /** Returns null if no row can be reused. */
-    @Nullable
-    ReusableRows findReusableRows(Signature signature) {
-        if (!reusableRows.containsKey(signature)) {
+        return columnContents.computeIfAbsent(signature, _ -> {
             Projection projection = projectSnapshot(signature);
-            ReusePayload rows = lane.reuseEncoder().preparePayload(projection);
-            if (rows != null) {
-                int requiredBytes = Payload.checkSize(rows.estimateRequiredBytes());
-                reusableRows.put(
-                        signature,
-                        new ReusableRows(
-                                rows, new PayloadContent(rows.getRowCount(), requiredBytes, projection.getUnscored())));
-            }
-        }
-        return reusableRows.get(signature);
+            return new PayloadContent(
+                    projection.getRowCount(), projection.getRequiredBytes(), projection.getUnscored());
+        });
     }
 
-    /** Returns {@code union}, unless a feature that {@code signature} does not read would cost a candidate its score. */
-    Signature selectUnion(Signature union, Signature signature) {
-        boolean complete = union.containsAll(signature)
-                && describeColumns(union).rowCount()
-                        == describeColumns(signature).rowCount();
-        return complete ? union : signature;
+    /** The content's size is an estimate, which needs no transposition. */
+    PayloadContent describeRows(Signature signature, ReusePayload rows) {
+        return new PayloadContent(
+                rows.getKeys().getRowCount(),
+                Payload.checkSize(rows.estimateRequiredBytes()),
+                projectSnapshot(signature).getUnscored());
+    }
+
+    /** Returns null if no row can be reused. The result is valid until the lane projects anything else. */
+    @Nullable
+    ReusePayload findReusePayload(Signature signature) {
+        return lane.reuseEncoder().preparePayload(projectSnapshot(signature));
     }
 
     Payload buildColumns(Signature signature) {
         if (latestPayload == null || !signature.equals(latestSignature)) {
             releaseLatestPayload();
-            latestPayload = timeBuild(() -> {
-                Projection projection = projectSnapshot(signature);
-                return lane.connector().createPayload(projection.getPayloadSize(), projection::writePayload);
-            });
+            Projection projection = projectSnapshot(signature);
+            latestPayload = lane.connector().createPayload(projection.getPayloadSize(), projection::writePayload);
             latestSignature = signature;
         }
         return latestPayload;
     }
 
-    Payload buildQuery() {
-        if (query == null) {
-            query = Payload.create(RowQuery.getSize(snapshot), target -> RowQuery.write(snapshot, target));
-        }
-        return query;
-    }
-
-    Payload buildRows(ReusePayload rows, BitSet inlineRows) {
+    Payload buildRows(ReusePayload rows, SentRows sentRows) {
         releaseLatestPayload();
-        latestPayload =
-                timeBuild(() -> Payload.create(rows.getSharedSize() + rows.getInlineSize(inlineRows), target -> {
-                    rows.writeSharedPart(target);
-                    rows.writeInlinePart(inlineRows, target.asSlice(rows.getSharedSize()));
-                }));
+        latestPayload = Payload.create(
+                Payload.checkSize(rows.getSize(sentRows.inlineRows())),
+                target -> rows.writePayload(sentRows.inlineRows(), sentRows.position(), target));
         return latestPayload;
     }
 
     /** Frees everything, once the fan-out has sent its last frame. */
     void releasePayloads() {
         releaseLatestPayload();
-        reusableRows.values().forEach(reusable -> reusable.rows.release());
-        reusableRows.clear();
+        lane.reuseEncoder().releaseSnapshot();
         lane.projector().releaseSnapshot(snapshot);
-        if (query != null) {
-            query.release();
-            query = null;
-        }
-    }
-
-    long getBuildNanos() {
-        return buildNanos;
-    }
-
-    private Projection projectSnapshot(Signature signature) {
-        return lane.projector().project(snapshot, signature);
-    }
-
-    private <T> T timeBuild(Supplier<T> build) {
-        long startNanos = lane.scheduler().getNanoTime();
-        T result = build.get();
-        buildNanos += lane.scheduler().getNanoTime() - startNanos;
-        return result;
     }
 
     void releaseLatestPayload() {
@@ -133,5 +96,9 @@ final class PayloadFactory {
             latestPayload = null;
             latestSignature = null;
         }
+    }
+
+    private Projection projectSnapshot(Signature signature) {
+        return lane.projector().project(snapshot, signature);
     }
 }

@@ -8,8 +8,8 @@ import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Topology;
-import io.trimfan.core.reuse.ReuseEncoder;
 import io.trimfan.core.snapshot.Projector;
+import io.trimfan.reuse.root.ReuseEncoder;
 import io.trimfan.root.admission.AdmissionController;
 import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.admission.RootMemory;
@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A root without its client API. Time, threads, the network and the store are all supplied by the caller. */
 public final class ScoringEngine implements ScoringService {
+    /** The share of the cache's memory that records which leaves hold each row. */
+    private static final int MIRROR_DIVISOR = 8;
+
     private final EngineContext context;
     private final BooleanSupplier registryConnected;
     private final List<Lane> lanes = new ArrayList<>();
@@ -55,11 +58,17 @@ public final class ScoringEngine implements ScoringService {
             MeterRegistry meterRegistry) {
         this.registryConnected = registryConnected;
         LongSupplier clock = runtimes.getFirst().scheduler()::getNanoTime;
+        ClusterView view = new ClusterView(clock);
+        long mirrorBytes = settings.rowReuse().isEnabled() ? settings.cacheBytes() / MIRROR_DIVISOR : 0;
         context = new EngineContext(
                 settings,
-                new ClusterView(clock),
+                view,
                 new RowCache(
-                        store, settings.cacheBytes() / 8 * 7, runtimes.getLast().scheduler(), meterRegistry),
+                        store,
+                        settings.cacheBytes() - mirrorBytes,
+                        runtimes.getLast().scheduler(),
+                        meterRegistry),
+                new TransferPolicy(settings, view, mirrorBytes, clock.getAsLong()),
                 new AdmissionController(clock, RootMemory.createRowBudget(settings.cacheBytes())),
                 new RootMetrics(meterRegistry));
         meterRegistry.gauge("trimfan.root.concurrency.limit", context.admission(), AdmissionController::getLimit);

@@ -12,10 +12,8 @@ import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
-import io.trimfan.transport.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One request on its lane: fetches a snapshot, fans it out, and answers before the deadline with whatever it has. */
 final class ScoringRequest implements FanOut.Listener {
@@ -75,30 +73,38 @@ final class ScoringRequest implements FanOut.Listener {
             startFanOut(FetchedRows.ofFailure(query.userId()), FetchedRows.ofFailure(query.candidateIds()), groups);
             return;
         }
+        ValueDemand demand = restartCount > 0 || query.keepsValues()
+                ? ValueDemand.ALWAYS
+                : context.transfers().predictDemand(query.candidateIds().length, startNanos);
         RowLookup user = context.rowCache()
                 .lookUpRows(Scope.USER, new long[] {query.userId()}, groups, ValueDemand.ALWAYS, startNanos);
-        RowLookup candidates = context.rowCache()
-                .lookUpRows(Scope.CANDIDATE, query.candidateIds(), groups, ValueDemand.ALWAYS, startNanos);
+        RowLookup candidates =
+                context.rowCache().lookUpRows(Scope.CANDIDATE, query.candidateIds(), groups, demand, startNanos);
         CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
         var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
-        runWhenDone(fetch, (responseDueNanos - startNanos) * 2 / 3, () -> {
-            long elapsedNanos = getNanoTime() - startNanos;
-            context.metrics().recordStage(Stage.FETCH, elapsedNanos);
-            FetchedRows userRows = user.collectRows();
-            FetchedRows candidateRows = candidates.collectRows();
-            fetchFailed |= !userRows.failedIndexes().isEmpty()
-                    || !candidateRows.failedIndexes().isEmpty();
-            permit.reserveRows(userRows, candidateRows);
-            startFanOut(userRows, candidateRows, groups);
-        });
+        lane.runWhenDone(
+                fetch,
+                (responseDueNanos - startNanos) * 2 / 3,
+                permit::recordLaneWait,
+                () -> runStep(() -> {
+                    long elapsedNanos = getNanoTime() - startNanos;
+                    context.metrics().recordStage(Stage.FETCH, elapsedNanos);
+                    FetchedRows userRows = user.collectRows();
+                    FetchedRows candidateRows = candidates.collectRows();
+                    fetchFailed |= !userRows.failedIndexes().isEmpty()
+                            || !candidateRows.failedIndexes().isEmpty();
+                    permit.reserveRows(userRows, candidateRows);
+                    startFanOut(userRows, candidateRows, groups);
+                }));
     }
 
     private void startFanOut(FetchedRows user, FetchedRows candidates, RequiredGroups groups) {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
-        new FanOut(context, lane, new FanOut.Input(requestId, snapshot, groups, timeoutNanos, responseDueNanos), this)
-                .start(targets);
+        FanOutInput input = new FanOutInput(
+                requestId, groups, timeoutNanos, responseDueNanos, lane.random().nextLong());
+        new FanOut(context, lane, input, snapshot, this).start(targets);
     }
 
     @Override
@@ -119,36 +125,16 @@ final class ScoringRequest implements FanOut.Listener {
         result.complete(scoreResult);
     }
 
-    /** Runs {@code step} on the lane, once: when {@code future} is done, or after {@code maxWaitNanos}. */
-    private void runWhenDone(CompletableFuture<?> future, long maxWaitNanos, Runnable step) {
-        if (future.isDone()) {
-            step.run();
-            return;
-        }
-        AtomicBoolean started = new AtomicBoolean();
-        Runnable runOnce = () -> {
-            if (!started.getAndSet(true)) {
-                runStep(step);
-            }
-        };
-        long dueNanos = getNanoTime() + maxWaitNanos;
-        Scheduler.ScheduledTask timeout = lane.scheduler().schedule(maxWaitNanos, () -> {
-            permit.recordLaneWait(getNanoTime() - dueNanos);
-            runOnce.run();
-        });
-        var _ = future.whenCompleteAsync(
-                (_, _) -> {
-                    timeout.cancel();
-                    runOnce.run();
-                },
-                lane.scheduler());
+    @Override
+    public void onError(RuntimeException error) {
+        result.completeExceptionally(error);
     }
 
     private void runStep(Runnable step) {
         try {
             step.run();
         } catch (RuntimeException e) {
-            result.completeExceptionally(e);
+            onError(e);
         }
     }
 

@@ -41,6 +41,8 @@ public final class RootMetrics {
     private final Counter lateResponses;
     private final Counter refusedRequests;
     private final Counter unionBytes;
+    private final Counter replies;
+    private final Counter repairedReplies;
     private final Counter ejections;
     private final Counter protocolErrors;
     private final LongAdder totalSentBytes = new LongAdder();
@@ -64,6 +66,8 @@ public final class RootMetrics {
         lateResponses = registry.counter("trimfan.root.late.responses");
         refusedRequests = registry.counter("trimfan.root.refused.requests");
         unionBytes = registry.counter("trimfan.root.union.bytes");
+        replies = registry.counter("trimfan.root.replies");
+        repairedReplies = registry.counter("trimfan.root.repaired.replies");
         ejections = registry.counter("trimfan.root.ejections");
         protocolErrors = registry.counter("trimfan.root.protocol.errors");
     }
@@ -101,6 +105,14 @@ public final class RootMetrics {
         totalSentBytes.add(sentByteCount);
         totalRequiredBytes.add(requiredByteCount);
         unionBytes.increment((double) unionByteCount);
+    }
+
+    /** {@code repaired} is whether the leaf lacked rows, so that the reply took a second exchange. */
+    public void recordReply(boolean repaired) {
+        replies.increment();
+        if (repaired) {
+            repairedReplies.increment();
+        }
     }
 
     public void recordRefusal() {

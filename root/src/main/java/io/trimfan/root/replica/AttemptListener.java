@@ -7,13 +7,11 @@ import java.util.BitSet;
 
 /** Receives the outcome of one frame. Unless it is abandoned, exactly one method is called, on the lane's thread. */
 public interface AttemptListener {
-    /** Returns when the attempt that the frame belongs to began. */
-    long getStartNanos();
-
     /** Receives a reply that matches the request's ID, signature and row count. */
     void onReply(ScoreReply reply, Signature modelSignature);
 
-    void onMissingRows(BitSet indexes);
+    /** {@code storedAllRows} is whether the leaf has cached the rows that the frame had inline. */
+    void onMissingRows(BitSet rows, boolean storedAllRows);
 
     void onSignatureMismatch(Signature requiredSignature);
 

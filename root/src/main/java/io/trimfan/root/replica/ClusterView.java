@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterView {
     private final LongSupplier clock;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private final Map<String, HedgeBudget> hedgeBudgets = new ConcurrentHashMap<>();
+    private final Map<String, ByteBudget> byteBudgets = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
     private final RegistryRecords records = new RegistryRecords();
@@ -65,7 +65,7 @@ public final class ClusterView {
             signatures.elementSet().forEach(this::extendUnion);
         }
         Set<String> leafIds = state.leaves().stream().map(LeafEndpoint::leafId).collect(Collectors.toSet());
-        hedgeBudgets.keySet().retainAll(leafIds);
+        byteBudgets.keySet().retainAll(leafIds);
         records.mergeState(new DesiredState(state.topology(), null));
         for (Deployment deployment : state.deployments().values()) {
             records.mergeState(new DesiredState(state.topology(), deployment));
@@ -120,8 +120,8 @@ public final class ClusterView {
     }
 
     /** Returns the budget that all lanes share for one leaf. */
-    HedgeBudget getHedgeBudget(String leafId, int laneCount) {
-        return hedgeBudgets.computeIfAbsent(leafId, _ -> new HedgeBudget(laneCount));
+    ByteBudget getByteBudget(String leafId, int laneCount) {
+        return byteBudgets.computeIfAbsent(leafId, _ -> new ByteBudget(laneCount));
     }
 
     List<LeafEndpoint> getLeaves() {

@@ -35,7 +35,7 @@ public final class ConnectionPool {
     }
 
     public ReplicaSet getReplicaSet(String partition) {
-        return replicaSets.computeIfAbsent(partition, _ -> new ReplicaSet(context, ringOffset));
+        return replicaSets.computeIfAbsent(partition, _ -> new ReplicaSet(context, partition, ringOffset));
     }
 
     /** Whether every leaf that was registered at the start has answered or failed. Thread-safe. */

@@ -1,13 +1,12 @@
 package io.trimfan.root.replica;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.node.Role;
+import io.trimfan.reuse.CacheReport;
+import io.trimfan.reuse.root.SentRows;
 import io.trimfan.root.admission.QueueMonitor;
 import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.root.scoring.RootStatus.Health;
@@ -16,85 +15,53 @@ import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
-import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.DesiredState;
-import io.trimfan.transport.Message.Hello;
-import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.Ping;
-import io.trimfan.transport.Message.Refusal;
 import io.trimfan.transport.Message.Rejection;
 import io.trimfan.transport.Message.RejectionReason;
 import io.trimfan.transport.Message.ScoreReply;
 import io.trimfan.transport.Message.ScoreRequest;
 import io.trimfan.transport.Message.SignatureMismatch;
 import io.trimfan.transport.Message.UnionDefinition;
-import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.Message.Withdrawal;
 import io.trimfan.transport.ProtocolException;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The root's end of one connection, from the attempt to open it until it closes: the handshake, the leaf's announced
- * signature, the requests in flight and heartbeats. Only its lane's thread accesses it.
+ * The root's end of one connection, from the attempt to open it until it closes. It tracks what the leaf runs, and passes each
+ * validated answer to the frame's listener. Only its lane's thread accesses it.
  */
 public final class LeafConnection implements LinkListener {
-    static final long HEARTBEAT_INTERVAL_NANOS = SECONDS.toNanos(3);
-    /** Ejection already keeps traffic away from a silent leaf, so closing can wait until a pause is implausible. */
-    static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(10);
-
-    private static final int MAX_PENDING_REQUEST_COUNT = 1024;
-    /** The row count of a cache query, which no score reply can match. */
-    private static final int NO_SCORES = -1;
-
-    private record PendingRequest(
-            long requestId,
-            Signature signature,
-            int rowCount,
-            int frameLength,
-            long expiryNanos,
-            AttemptListener listener) {
-        PendingRequest toAbandoned() {
-            return new PendingRequest(
-                    requestId,
-                    signature,
-                    rowCount,
-                    frameLength,
-                    expiryNanos,
-                    new AbandonedAttempt(listener.getStartNanos()));
-        }
-    }
-
     private final LaneContext context;
     private final LeafIdentity identity;
-    private final HedgeBudget hedgeBudget;
-    private final QueueMonitor queue;
+    private final ByteBudget byteBudget;
     private final Consumer<@Nullable Throwable> closeListener;
-    private final ReuseBudget reuseBudget = new ReuseBudget();
+    private final Handshake handshake;
+    private final QueueMonitor queue;
+    private final PendingRequests pendingRequests = new PendingRequests();
+    private final Liveness liveness;
     private final ReplicaHealth health = new ReplicaHealth();
-    private final Deque<PendingRequest> pendingRequests = new ArrayDeque<>();
     private @Nullable Link link;
     private @Nullable Announcement announcement;
+    private @Nullable Announcement standbyVersion;
     private @Nullable DesiredState leafState;
     private @Nullable Signature definedUnion;
     private @Nullable Signature latestSignature;
-    private boolean welcomed;
     private boolean established;
     private boolean pingPending;
     private boolean closed;
-    /** The later of the last message received and the start of the wait for the next. */
-    private long lastActivityNanos;
 
     LeafConnection(LaneContext context, LeafIdentity identity, Consumer<@Nullable Throwable> closeListener) {
         this.context = context;
         this.identity = identity;
         this.closeListener = closeListener;
-        hedgeBudget = context.view().getHedgeBudget(identity.leafId(), context.laneCount());
+        byteBudget = context.view().getByteBudget(identity.leafId(), context.laneCount());
+        handshake = new Handshake(identity);
         queue = context.admission().getPartitionQueue(identity.partition());
-        lastActivityNanos = context.scheduler().getNanoTime();
+        liveness = new Liveness(context.scheduler().getNanoTime());
     }
 
     public String getLeafId() {
@@ -106,6 +73,11 @@ public final class LeafConnection implements LinkListener {
         return announcement;
     }
 
+    /** Returns the other version that the leaf has loaded, and scores when a frame names it. */
+    public @Nullable Announcement getStandbyVersion() {
+        return standbyVersion;
+    }
+
     /** Makes {@code union} known to the leaf, if it is not yet. Returns the number of bytes sent. */
     public int defineUnion(Signature union) {
         if (union.equals(definedUnion)) {
@@ -115,55 +87,40 @@ public final class LeafConnection implements LinkListener {
         return requireNonNull(link).send(new UnionDefinition(union));
     }
 
-    /** Returns the number of bytes sent. */
-    public int sendRequest(ScoreRequest request, Signature payloadSignature, AttemptListener listener) {
-        hedgeBudget.recordFirstAttempt(request.requiredBytes());
-        long expiryNanos = request.sentNanos() + MICROSECONDS.toNanos(request.timeoutMicros());
+    /** Returns the number of bytes sent. {@code sentRows} describes a reuse payload, and is null for a plain one. */
+    public int sendRequest(
+            ScoreRequest request, Signature payloadSignature, @Nullable SentRows sentRows, AttemptListener listener) {
         int frameLength = requireNonNull(link).send(request);
-        return awaitAnswer(new PendingRequest(
-                request.requestId(), payloadSignature, request.rowCount(), frameLength, expiryNanos, listener));
+        liveness.recordRequest(request.sentNanos());
+        pendingRequests.addEntry(new PendingRequests.Entry(request, payloadSignature, sentRows), listener);
+        return frameLength;
     }
 
-    /** Returns the number of bytes sent. */
-    public int sendQuery(CacheQuery query, Signature signature, AttemptListener listener) {
-        int frameLength = requireNonNull(link).send(query);
-        return awaitAnswer(new PendingRequest(query.requestId(), signature, NO_SCORES, frameLength, 0, listener));
-    }
-
-    /** Drops the reference to {@code listener}, so that a silent leaf does not keep answered requests in memory. */
     public void abandonAttempt(AttemptListener listener) {
-        for (int count = pendingRequests.size(); count > 0; count--) {
-            PendingRequest request = pendingRequests.removeFirst();
-            pendingRequests.addLast(request.listener.equals(listener) ? request.toAbandoned() : request);
-        }
+        pendingRequests.abandonEntries(listener);
     }
 
-    public ReuseBudget getReuseBudget() {
-        return reuseBudget;
+    public ByteBudget getByteBudget() {
+        return byteBudget;
     }
 
-    /** Whether the leaf is on this machine, so that bytes cost no network bandwidth. */
-    public boolean isLocal() {
-        return requireNonNull(link).isLocal();
+    public boolean acceptsReusePayloads() {
+        return handshake.getProtocolVersion() >= Message.ROW_REUSE_PROTOCOL_VERSION;
     }
 
     public long getHedgeDelayNanos() {
         return health.getHedgeDelayNanos();
     }
 
-    public boolean tryWithdrawHedgeBudget(int bytes, boolean overdraftAllowed) {
-        return hedgeBudget.tryWithdraw(bytes, overdraftAllowed);
-    }
-
     /** Returns how long the leaf has owed an answer without sending anything. */
     public long getSilenceNanos(long nowNanos) {
-        return isWaiting() ? Math.max(0, nowNanos - lastActivityNanos) : 0;
+        return liveness.getSilenceNanos(nowNanos);
     }
 
     /** Avoids this connection until it answers a probe quickly. */
-    public void eject(long nowNanos) {
+    public void ejectReplica(long nowNanos) {
         if (!health.isEjected()) {
-            health.eject(nowNanos);
+            health.startEjection(nowNanos);
             context.metrics().recordEjection();
         }
     }
@@ -183,27 +140,25 @@ public final class LeafConnection implements LinkListener {
     }
 
     boolean hasCapacity() {
-        return pendingRequests.size() < MAX_PENDING_REQUEST_COUNT
-                && requireNonNull(link).isWritable();
+        return !pendingRequests.isFull() && requireNonNull(link).isWritable();
     }
 
     boolean hasPendingRequests() {
-        return !pendingRequests.isEmpty();
+        return pendingRequests.getCount() > 0;
     }
 
     /** Estimates how long one more request would take. */
     long estimateLatencyNanos(long nowNanos) {
-        return (pendingRequests.size() + 1) * (health.getExpectedLatencyNanos() + getSilenceNanos(nowNanos));
+        return (pendingRequests.getCount() + 1) * (health.getExpectedLatencyNanos() + getSilenceNanos(nowNanos));
     }
 
     /** Sends a heartbeat if the connection is idle or ejected, and closes it after a long silence. */
     void checkLiveness(long nowNanos) {
-        if (getSilenceNanos(nowNanos) > SILENCE_TIMEOUT_NANOS) {
-            close(new IOException("no answer for %d s".formatted(NANOSECONDS.toSeconds(SILENCE_TIMEOUT_NANOS))));
-        } else if (established
-                && !pingPending
-                && (health.isProbeDue(nowNanos) || nowNanos - lastActivityNanos > HEARTBEAT_INTERVAL_NANOS)) {
-            startWaiting(nowNanos);
+        if (getSilenceNanos(nowNanos) > Liveness.SILENCE_TIMEOUT_NANOS) {
+            close(new IOException(
+                    "no answer for %d s".formatted(NANOSECONDS.toSeconds(Liveness.SILENCE_TIMEOUT_NANOS))));
+        } else if (established && !pingPending && (health.isProbeDue(nowNanos) || liveness.isHeartbeatDue(nowNanos))) {
+            liveness.recordRequest(nowNanos);
             pingPending = true;
             requireNonNull(link).send(new Ping(nowNanos));
         }
@@ -233,37 +188,32 @@ public final class LeafConnection implements LinkListener {
         if (closed) {
             openedLink.close();
         } else {
-            openedLink.send(new Hello(
-                    Message.MIN_PROTOCOL_VERSION,
-                    Message.MAX_PROTOCOL_VERSION,
-                    identity,
-                    context.credentials().getToken(Role.NODE)));
+            openedLink.send(handshake.createHello(context.credentials().getToken(Role.NODE)));
         }
     }
 
     @Override
     public void onMessage(Message message, int frameLength) {
-        lastActivityNanos = context.scheduler().getNanoTime();
-        if (!welcomed) {
-            checkWelcome(message);
+        long nowNanos = context.scheduler().getNanoTime();
+        liveness.recordMessage(nowNanos);
+        if (!handshake.isComplete()) {
+            handshake.acceptAnswer(message);
             return;
         }
         switch (message) {
-            case ScoreReply reply -> handleReply(reply);
-            case MissingRows missing ->
-                removeRequest(missing.requestId()).listener.onMissingRows(missing.indexes());
-            case SignatureMismatch mismatch -> {
-                context.metrics().recordSignatureMismatch();
-                latestSignature = mismatch.requiredSignature();
-                removeRequest(mismatch.requestId()).listener.onSignatureMismatch(mismatch.requiredSignature());
+            case Message.Answer answer -> {
+                liveness.recordAnswer();
+                handleAnswer(answer, nowNanos);
             }
-            case Rejection rejection -> handleRejection(rejection);
-            case Ping ping -> {
+            case Ping ping
+            when pingPending -> {
                 pingPending = false;
-                health.recordProbe(lastActivityNanos - ping.sentNanos(), lastActivityNanos);
+                liveness.recordAnswer();
+                health.recordProbe(nowNanos - ping.sentNanos(), nowNanos);
             }
             case Announcement newAnnouncement -> replaceAnnouncement(newAnnouncement);
             case Withdrawal _ -> replaceAnnouncement(null);
+            case Message.Standby standby -> standbyVersion = standby.version();
             case DesiredState state -> {
                 leafState = state;
                 context.view().updateFromLeaf(state);
@@ -286,40 +236,37 @@ public final class LeafConnection implements LinkListener {
             context.metrics().recordProtocolError();
         }
         closeListener.accept(cause);
-        while (!pendingRequests.isEmpty()) {
-            pendingRequests.removeFirst().listener.onFailure(Reason.UNAVAILABLE);
-        }
-    }
-
-    private int awaitAnswer(PendingRequest request) {
-        startWaiting(context.scheduler().getNanoTime());
-        pendingRequests.addLast(request);
-        return request.frameLength;
+        pendingRequests.failAll(Reason.UNAVAILABLE);
     }
 
     private void replaceAnnouncement(@Nullable Announcement replacement) {
         latestSignature = replacement == null ? null : replacement.signature();
         context.view().replaceSignature(announcement == null ? null : announcement.signature(), latestSignature);
         announcement = replacement;
-        established = true;
+        if (!established) {
+            established = true;
+            liveness.recordAnswer();
+        }
     }
 
-    private void checkWelcome(Message message) {
-        if (message instanceof Refusal refusal) {
-            throw new ProtocolException("the handshake was refused: %s", refusal.reason());
+    // An answer is validated while its request is still queued, so that closing the connection fails that request over
+    // too.
+    private void handleAnswer(Message.Answer answer, long nowNanos) {
+        PendingRequests.Entry request = pendingRequests.getOldest(answer.requestId());
+        switch (answer) {
+            case ScoreReply reply -> handleReply(reply, request, nowNanos);
+            case Message.MissingRows missing -> handleMissingRows(missing, request);
+            case SignatureMismatch mismatch -> {
+                context.metrics().recordSignatureMismatch();
+                latestSignature = mismatch.requiredSignature();
+                pendingRequests.completeOldest(
+                        request.requestId, listener -> listener.onSignatureMismatch(mismatch.requiredSignature()));
+            }
+            case Rejection rejection -> handleRejection(rejection, request, nowNanos);
         }
-        if (!(message instanceof Welcome(int protocolVersion, LeafIdentity leaf))
-                || !identity.equals(leaf)
-                || protocolVersion < Message.MIN_PROTOCOL_VERSION
-                || protocolVersion > Message.MAX_PROTOCOL_VERSION) {
-            throw new ProtocolException("expected a Welcome from %s, got %.200s", identity, message);
-        }
-        welcomed = true;
     }
 
-    private void handleReply(ScoreReply reply) {
-        // Validated while still queued, so that closing the connection fails this request over too.
-        PendingRequest request = getOldestRequest(reply.requestId());
+    private void handleReply(ScoreReply reply, PendingRequests.Entry request, long nowNanos) {
         // An untrimmed payload is scored by whichever version the leaf last named.
         Signature expected = reply.signatureId().equals(request.signature.getId())
                         || latestSignature == null
@@ -331,50 +278,38 @@ public final class LeafConnection implements LinkListener {
                     "the reply has %d scores for signature %s, expected %d for %s",
                     reply.scores().length, reply.signatureId(), request.rowCount, expected);
         }
-        removeRequest(reply.requestId());
-        health.recordReply(lastActivityNanos - request.listener.getStartNanos());
-        queue.recordLatency(lastActivityNanos - request.listener.getStartNanos());
-        request.listener.onReply(reply, expected);
+        health.recordReply(nowNanos - request.sentNanos);
+        queue.recordLatency(nowNanos - request.sentNanos);
+        pendingRequests.completeOldest(request.requestId, listener -> listener.onReply(reply, expected));
+        if (request.sentRows != null && reply.cacheReport() != null) {
+            request.sentRows.applyAnswer(reply.cacheReport(), new BitSet(0));
+        }
     }
 
-    private void handleRejection(Rejection rejection) {
+    private void handleMissingRows(Message.MissingRows missing, PendingRequests.Entry request) {
+        CacheReport report = missing.cacheReport();
+        if (request.sentRows == null || report == null || missing.rows().length() > request.rowCount) {
+            throw new ProtocolException("the leaf lacks rows that requestId=%x did not refer to", request.requestId);
+        }
+        request.sentRows.applyAnswer(report, missing.rows());
+        pendingRequests.completeOldest(
+                request.requestId, listener -> listener.onMissingRows(missing.rows(), report.storedAllRows()));
+    }
+
+    private void handleRejection(Rejection rejection, PendingRequests.Entry request, long nowNanos) {
         context.metrics().recordRejection(rejection.reason());
         boolean expired = rejection.reason() == RejectionReason.EXPIRED;
-        if (expired && lastActivityNanos - getOldestRequest(rejection.requestId()).expiryNanos < 0) {
+        if (expired && nowNanos - request.expiryNanos < 0) {
             // A clock has stepped, as when a machine is suspended. The leaf measures the offset anew on each
             // connection.
             close(new IOException("the leaf rejected a request as expired before its timeout"));
         } else {
-            AttemptListener listener = removeRequest(rejection.requestId()).listener;
             if (expired) {
-                queue.recordExpiry(lastActivityNanos - listener.getStartNanos());
+                queue.recordExpiry(nowNanos - request.sentNanos);
             }
-            listener.onFailure(expired ? Reason.DEADLINE_EXCEEDED : Reason.UNAVAILABLE);
-        }
-    }
-
-    @CanIgnoreReturnValue
-    private PendingRequest removeRequest(long requestId) {
-        PendingRequest request = getOldestRequest(requestId);
-        pendingRequests.removeFirst();
-        return request;
-    }
-
-    private PendingRequest getOldestRequest(long requestId) {
-        PendingRequest request = pendingRequests.peekFirst();
-        if (request == null || request.requestId != requestId) {
-            throw new ProtocolException("the leaf answered requestId=%x out of order", requestId);
-        }
-        return request;
-    }
-
-    private boolean isWaiting() {
-        return !established || pingPending || !pendingRequests.isEmpty();
-    }
-
-    private void startWaiting(long nowNanos) {
-        if (!isWaiting()) {
-            lastActivityNanos = nowNanos;
+            pendingRequests.completeOldest(
+                    request.requestId,
+                    listener -> listener.onFailure(expired ? Reason.DEADLINE_EXCEEDED : Reason.UNAVAILABLE));
         }
     }
 }

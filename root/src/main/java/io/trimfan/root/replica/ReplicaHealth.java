@@ -62,7 +62,7 @@ final class ReplicaHealth {
         }
     }
 
-    void eject(long nowNanos) {
+    void startEjection(long nowNanos) {
         ejected = true;
         ejectionEndNanos = nowNanos + nextEjectionNanos;
         nextEjectionNanos = Math.min(2 * nextEjectionNanos, MAX_EJECTION_NANOS);

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +30,12 @@ public final class ReplicaSet {
 
     private final LaneContext context;
     private final int ringOffset;
+    private final int partitionHash;
     private final List<Replica> replicas = new ArrayList<>();
     private Set<LeafEndpoint> registeredEndpoints = Set.of();
 
-    ReplicaSet(LaneContext context, int ringOffset) {
+    ReplicaSet(LaneContext context, String partition, int ringOffset) {
+        partitionHash = partition.hashCode();
         this.context = context;
         this.ringOffset = ringOffset;
     }
@@ -40,20 +43,22 @@ public final class ReplicaSet {
     /**
      * Returns the connection that is likely to answer soonest, or null if none can take a request. Estimates within a
      * factor of two of each other are chosen at random, so that roots with the same stale estimates do not herd.
+     * One {@code seed} selects the same combination of leaves in all partitions each time. Those then lack the same rows,
+     * which the root fetches and trims once.
      */
-    public @Nullable LeafConnection selectConnection(Predicate<LeafConnection> filter, long nowNanos) {
+    public @Nullable LeafConnection selectConnection(Predicate<LeafConnection> filter, long seed, long nowNanos) {
+
         LeafConnection best = null;
         double bestCost = Double.POSITIVE_INFINITY;
-        for (Replica replica : replicas) {
-            LeafConnection connection = replica.getConnection();
+        for (int index = 0; index < replicas.size(); index++) {
+            LeafConnection connection = replicas.get(index).getConnection();
             if (connection == null
                     || connection.getAnnouncement() == null
                     || !connection.hasCapacity()
                     || !filter.test(connection)) {
                 continue;
             }
-            double cost =
-                    connection.estimateLatencyNanos(nowNanos) * context.random().nextDouble(1, 2);
+            double cost = connection.estimateLatencyNanos(nowNanos) * getCostFactor(seed, index);
             int healthOrder = best == null ? -1 : connection.getHealth().compareTo(best.getHealth());
             if (healthOrder < 0 || (healthOrder == 0 && cost < bestCost)) {
                 best = connection;
@@ -108,6 +113,13 @@ public final class ReplicaSet {
                 usableCount++;
             }
         }
+    }
+
+    /** Partitions permute the factors differently, so that a request's leaves are not all in one zone. */
+    private double getCostFactor(long seed, int index) {
+        int subsetSize = Math.min(replicas.size(), SUBSET_SIZE);
+        int permutedIndex = index - index % subsetSize + Math.floorMod(index + partitionHash, subsetSize);
+        return new SplittableRandom(seed + permutedIndex).nextDouble(1, 2);
     }
 
     private static boolean isUsable(Replica replica, long nowNanos) {

@@ -10,6 +10,7 @@ import java.util.List;
  * @param timeout the time from admission to the deadline
  * @param partitions the partitions to ask, in addition to those of {@code models}
  * @param models the models to ask; if both lists are empty, every partition with a model is asked
+ * @param keepsValues whether the result's snapshot must have the values of every row, even if no leaf needs them
  */
 @SuppressWarnings("ArrayRecordComponent") // Boxed IDs would cost an allocation per candidate.
 public record ScoreQuery(
@@ -18,6 +19,17 @@ public record ScoreQuery(
         InlineFeatures features,
         Duration timeout,
         List<String> partitions,
-        List<String> models) {
+        List<String> models,
+        boolean keepsValues) {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofMillis(120);
+
+    public ScoreQuery(
+            long userId,
+            long[] candidateIds,
+            InlineFeatures features,
+            Duration timeout,
+            List<String> partitions,
+            List<String> models) {
+        this(userId, candidateIds, features, timeout, partitions, models, false);
+    }
 }

@@ -14,7 +14,6 @@ import io.trimfan.node.Metrics;
 import io.trimfan.root.api.ApiWarmUp;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.LaneRuntime;
-import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.transport.Message.Announcement;
@@ -57,12 +56,7 @@ public final class RootWarmUp {
                     .<@Nullable Row[]>handle((_, _) -> data.findRows(scope, ids)));
             ScoringEngine engine = new ScoringEngine(
                     new EngineSettings(
-                            NAME,
-                            Credentials.NONE,
-                            CACHE_BYTES,
-                            settings.trimming(),
-                            settings.rowReuse() == RowReuse.OFF ? RowReuse.OFF : RowReuse.ON,
-                            0),
+                            NAME, Credentials.NONE, CACHE_BYTES, settings.trimming(), settings.rowReuse(), 0),
                     runtimes,
                     store,
                     () -> true,
@@ -83,7 +77,7 @@ public final class RootWarmUp {
                 .toList();
         Map<String, Announcement> announcements = new TreeMap<>();
         for (int index = 0; index < PARTITION_COUNT; index++) {
-            announcements.put("p" + index, new Announcement(NAME, NAME, signatures.get(index % signatures.size())));
+            announcements.put("p" + index, new Announcement(1, NAME, NAME, signatures.get(index % signatures.size())));
         }
         int port = LinkServer.listen(
                 eventLoops, HostAndPort.fromParts("127.0.0.1", 0), null, () -> new WarmUpLeaf(announcements));

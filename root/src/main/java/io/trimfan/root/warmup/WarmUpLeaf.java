@@ -2,26 +2,31 @@ package io.trimfan.root.warmup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.trimfan.core.reuse.RowQuery;
+import io.trimfan.reuse.CacheReport;
+import io.trimfan.reuse.ReuseFormat;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
-import io.trimfan.transport.Message.CacheQuery;
 import io.trimfan.transport.Message.Hello;
-import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.ScoreReply;
 import io.trimfan.transport.Message.ScoreRequest;
 import io.trimfan.transport.Message.Welcome;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The far end of a warm-up connection: announces a signature and answers every frame with zeros. */
+/** The far end of a warm-up connection: announces a signature and answers frames with zeros. */
 final class WarmUpLeaf implements LinkListener {
+    /** One in this many reuse payloads is answered with missing rows, and one in its square with a gap in the journal. */
+    private static final int FAULT_INTERVAL = 50;
+
     private final Map<String, Announcement> announcementByPartition;
+    private final SplittableRandom random = new SplittableRandom(1);
     private @Nullable Link link;
-    /** Half of the leaves report every row missing, so that the root falls back to plain frames. */
+
+    /** One leaf in four caches nothing, so that the root falls back to plain frames. */
     private boolean cachesRows;
 
     WarmUpLeaf(Map<String, Announcement> announcementByPartition) {
@@ -38,19 +43,12 @@ final class WarmUpLeaf implements LinkListener {
         Link root = requireNonNull(link);
         switch (message) {
             case Hello hello -> {
-                cachesRows = hello.leaf().partition().hashCode() % 2 == 0;
+                cachesRows = hello.leaf().partition().hashCode() % 4 != 0;
                 root.send(new Welcome(hello.maxProtocolVersion(), hello.leaf()));
                 root.send(
                         requireNonNull(announcementByPartition.get(hello.leaf().partition())));
             }
-            case ScoreRequest request ->
-                root.send(new ScoreReply(
-                        request.requestId(),
-                        RootWarmUp.NAME,
-                        RootWarmUp.NAME,
-                        request.signatureId(),
-                        new float[request.rowCount()]));
-            case CacheQuery query -> root.send(new MissingRows(query.requestId(), selectMissingRows(query)));
+            case ScoreRequest request -> root.send(answerRequest(request));
             default -> root.send(message);
         }
     }
@@ -58,11 +56,24 @@ final class WarmUpLeaf implements LinkListener {
     @Override
     public void onClose(@Nullable Throwable cause) {}
 
-    private BitSet selectMissingRows(CacheQuery query) {
-        BitSet rows = BitSet.valueOf(new long[] {query.requestId() & 0x5555_5555L});
-        if (!cachesRows) {
-            rows.set(0, query.keyHashes().getSize() / RowQuery.HASH_SIZE);
+    private Message answerRequest(ScoreRequest request) {
+        CacheReport report = null;
+        if (request.reusesRows()) {
+            long position = request.payload().buffer().slice().getLongLE(ReuseFormat.POSITION_OFFSET);
+            boolean gap = position == ReuseFormat.NO_POSITION || random.nextInt(FAULT_INTERVAL * FAULT_INTERVAL) == 0;
+            long[] changes = random.longs(random.nextInt(8), -ReuseFormat.HASH_MASK, ReuseFormat.HASH_MASK)
+                    .toArray();
+            report = new CacheReport(gap ? 0 : position, changes, 0, cachesRows);
+            if (random.nextInt(FAULT_INTERVAL) == 0) {
+                return new Message.MissingRows(request.requestId(), BitSet.valueOf(new long[] {1}), report);
+            }
         }
-        return rows;
+        return new ScoreReply(
+                request.requestId(),
+                RootWarmUp.NAME,
+                RootWarmUp.NAME,
+                request.signatureId(),
+                new float[request.rowCount()],
+                report);
     }
 }

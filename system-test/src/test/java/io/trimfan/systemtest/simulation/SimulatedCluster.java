@@ -12,13 +12,13 @@ import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.ModelVersion;
-import io.trimfan.core.reuse.TrimmedRowCache;
 import io.trimfan.leaf.LeafMetrics;
 import io.trimfan.leaf.LeafSession;
 import io.trimfan.leaf.LoadedModel;
 import io.trimfan.leaf.ModelManager;
 import io.trimfan.leaf.RowAssembler;
 import io.trimfan.node.Credentials;
+import io.trimfan.reuse.leaf.TrimmedRowCache;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.LaneRuntime;
 import io.trimfan.root.engine.RowReuse;
@@ -106,7 +106,7 @@ final class SimulatedCluster implements AutoCloseable {
                 name -> loadModel(process, name));
         MeterRegistry meters = new SimpleMeterRegistry();
 
-        RowAssembler rows = new RowAssembler(rowCacheBytes, meters);
+        RowAssembler rows = new RowAssembler(rowCacheBytes, rowCaches.size(), meters);
         rowCaches.add(rows);
         leaves.put(address, new Leaf(process, models, rows, new LeafMetrics(meters), meters));
         registry.watchState(

@@ -82,11 +82,6 @@ final class SimulatedLink implements Link {
     }
 
     @Override
-    public boolean isLocal() {
-        return false;
-    }
-
-    @Override
     public Scheduler getScheduler() {
         return process;
     }

@@ -14,8 +14,6 @@ import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.MessageCodec;
 import io.trimfan.transport.Scheduler;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +25,7 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     private final LinkListener listener;
     private final Scheduler scheduler;
     private int maxBodyLength = Frame.MAX_HANDSHAKE_BODY_LENGTH;
-    private boolean local;
+
     private boolean closed;
     private @Nullable Throwable failure;
 
@@ -64,11 +62,6 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     }
 
     @Override
-    public boolean isLocal() {
-        return local;
-    }
-
-    @Override
     public Scheduler getScheduler() {
         return scheduler;
     }
@@ -81,8 +74,6 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        InetAddress peer = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-        local = peer.isLoopbackAddress() || peer.equals(((InetSocketAddress) channel.localAddress()).getAddress());
         listener.onOpen(this);
     }
 

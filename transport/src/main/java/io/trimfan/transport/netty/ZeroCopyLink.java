@@ -61,11 +61,6 @@ final class ZeroCopyLink implements Link, LinkListener {
     }
 
     @Override
-    public boolean isLocal() {
-        return getDelegate().isLocal();
-    }
-
-    @Override
     public Scheduler getScheduler() {
         return getDelegate().getScheduler();
     }

@@ -145,7 +145,7 @@ class ZeroCopyConnectorTest {
             random.nextBytes(content);
             Payload payload = connector.createPayload(size, target -> target.copyFrom(MemorySegment.ofArray(content)));
             sentIds.add(random.nextLong());
-            link.join().send(new ScoreRequest(sentIds.getLast(), SIGNATURE_ID, false, 0, 0, 0, 0, payload));
+            link.join().send(new ScoreRequest(sentIds.getLast(), SIGNATURE_ID, 1, false, 0, 0, 0, 0, payload));
             payload.release();
         }
 

@@ -1,0 +1,14 @@
+package io.trimfan.reuse;
+
+/**
+ * What a leaf tells a root about its cache, in the answer to a reuse payload.
+ *
+ * @param firstPosition the journal position of the first change. It differs from the position that the root asked for if
+ *     the leaf has restarted, or no longer has those changes.
+ * @param changes the hash of each inserted row and the complement of the hash of each evicted row, in order, whichever root
+ *     caused them
+ * @param duplicateRowCount the number of inline rows that were cached already
+ * @param storedAllRows whether every inline row that has a revision is cached now
+ */
+@SuppressWarnings("ArrayRecordComponent") // A list would box every change; instances are never compared.
+public record CacheReport(long firstPosition, long[] changes, int duplicateRowCount, boolean storedAllRows) {}

@@ -1,0 +1,70 @@
+package io.trimfan.reuse;
+
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.row.GroupLayout;
+import java.util.List;
+
+/**
+ * The layout of a reuse payload, which stands for the plain payload of the same rows. Integers are little-endian.
+ *
+ * <pre>
+ * [0,16)  the {@link RowDigest} of every row
+ * [16,24) the first position of the leaf's change journal that the root has not read
+ * [24,28) the size of the next part
+ * the plain payload of the signature's user, context and pair features
+ * one bit per row, set if the row is inline
+ * the hash of each row that is not inline
+ * each inline row: entity ID, revision, and for each candidate group an int32 size and a packed group
+ * </pre>
+ *
+ * A hash only locates a row. The digest proves that the leaf has found the right ones.
+ */
+public final class ReuseFormat {
+    public static final int POSITION_OFFSET = RowDigest.SIZE;
+    public static final int COLUMN_SIZE_OFFSET = POSITION_OFFSET + Long.BYTES;
+    public static final int HEADER_SIZE = COLUMN_SIZE_OFFSET + Integer.BYTES;
+
+    /** With 10 million cached rows, 1% of frames meet a collision. One byte less would make that most frames. */
+    public static final int HASH_SIZE = 5;
+
+    public static final long HASH_MASK = (1L << (HASH_SIZE * Byte.SIZE)) - 1;
+
+    /** An entity ID and a revision. */
+    public static final int KEY_SIZE = 2 * Long.BYTES;
+
+    /** The revision of a row that has cold-start values. It is always inline, and never cached. */
+    public static final long NO_REVISION = 0;
+
+    /** The journal position of a root that has read nothing yet. */
+    public static final long NO_POSITION = -1;
+
+    /** The limit on a payload's rows and on a signature's features, which a leaf numbers with 16 bits each. */
+    public static final int MAX_INDEX_COUNT = 1 << Short.SIZE;
+
+    /** Keys whose {@code entityId * ENTITY_MULTIPLIER + revision} are equal have equal hashes. */
+    public static final long ENTITY_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+
+    private ReuseFormat() {}
+
+    public static long hashKey(long entityId, long revision) {
+        long hash = entityId * ENTITY_MULTIPLIER + revision;
+        hash = (hash ^ (hash >>> 32)) * 0xBF58_476D_1CE4_E5B9L;
+        hash = (hash ^ (hash >>> 29)) * 0x94D0_49BB_1331_11EBL;
+        return (hash ^ (hash >>> 32)) & HASH_MASK;
+    }
+
+    /** Returns the layouts of an inline row's groups. The list is empty if the signature allows no reuse. */
+    public static List<GroupLayout> createLayouts(Signature signature) {
+        return signature.getFeatures().size() > MAX_INDEX_COUNT
+                ? List.of()
+                : signature.getGroups().stream()
+                        .filter(group -> group.scope() == Scope.CANDIDATE)
+                        .map(GroupLayout::of)
+                        .toList();
+    }
+
+    public static int getBitSetSize(int rowCount) {
+        return Math.ceilDiv(rowCount, Byte.SIZE);
+    }
+}

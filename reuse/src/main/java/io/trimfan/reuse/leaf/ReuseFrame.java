@@ -1,0 +1,119 @@
+package io.trimfan.reuse.leaf;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.trimfan.core.Bytes;
+import io.trimfan.reuse.ReuseFormat;
+import io.trimfan.reuse.RowDigest;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** One reuse payload, validated, with its inline rows converted to the form of cached ones. Reusable; not thread-safe. */
+final class ReuseFrame {
+    private final RowConverter converter = new RowConverter();
+    private final byte[] digest = new byte[RowDigest.SIZE];
+    private MemorySegment sharedColumns = MemorySegment.NULL;
+    private long journalPosition;
+    private BitSet inlineRows = new BitSet();
+    private int inlineCount;
+
+    /** A heap copy of everything after the shared columns. */
+    private byte[] bytes = new byte[0];
+
+    private long[] hashes = new long[0];
+    private int[] convertedOffsets = new int[0];
+    private MemorySegment convertedRows = MemorySegment.NULL;
+
+    /**
+     * Reads {@code payload}, which must stay valid while the shared columns are in use.
+     *
+     * @throws TrimfanException if the payload is malformed
+     */
+    void parsePayload(MemorySegment payload, int rowCount, List<GroupParts> groups, int tag) {
+        long availableSize = payload.byteSize() - ReuseFormat.HEADER_SIZE - ReuseFormat.getBitSetSize(rowCount);
+        int columnSize = availableSize < 0 ? -1 : payload.get(RowMemory.INT, ReuseFormat.COLUMN_SIZE_OFFSET);
+        if (rowCount < 1 || rowCount > ReuseFormat.MAX_INDEX_COUNT || columnSize < 0 || columnSize > availableSize) {
+            throw invalidArgument(
+                    "reuse payload of %d bytes cannot hold rowCount=%d and columnSize=%d",
+                    payload.byteSize(), rowCount, columnSize);
+        }
+        MemorySegment.copy(payload, JAVA_BYTE, 0, digest, 0, digest.length);
+        journalPosition = payload.get(RowMemory.LONG, ReuseFormat.POSITION_OFFSET);
+        sharedColumns = payload.asSlice(ReuseFormat.HEADER_SIZE, columnSize);
+
+        long rowPartOffset = (long) ReuseFormat.HEADER_SIZE + columnSize;
+        int size = Bytes.checkSize(payload.byteSize() - rowPartOffset);
+        bytes = Bytes.ensureCapacity(bytes, (long) size + Long.BYTES);
+        MemorySegment.copy(payload, JAVA_BYTE, rowPartOffset, bytes, 0, size);
+        int bitSetSize = ReuseFormat.getBitSetSize(rowCount);
+        inlineRows = BitSet.valueOf(ByteBuffer.wrap(bytes, 0, bitSetSize));
+        inlineCount = inlineRows.cardinality();
+        int hashEnd = bitSetSize + (rowCount - inlineCount) * ReuseFormat.HASH_SIZE;
+        if (inlineRows.length() > rowCount || hashEnd > size) {
+            throw invalidArgument("reuse payload of rowCount=%d has a padding bit set, or lacks hashes", rowCount);
+        }
+        hashes = Longs.ensureCapacity(hashes, rowCount, rowCount / 4);
+        readHashes(bitSetSize, rowCount - inlineCount);
+        convertRows(hashEnd, size, groups, tag);
+        for (int index = 0; index < inlineCount; index++) {
+            hashes[rowCount - inlineCount + index] = RowMemory.getHash(getInlineRow(index));
+        }
+    }
+
+    boolean matchesDigest(byte[] other) {
+        return Arrays.equals(digest, other);
+    }
+
+    long getJournalPosition() {
+        return journalPosition;
+    }
+
+    /** Returns the plain payload of the user, context and pair features, which is not validated yet. */
+    MemorySegment getSharedColumns() {
+        return sharedColumns;
+    }
+
+    BitSet getInlineRows() {
+        return inlineRows;
+    }
+
+    int getInlineCount() {
+        return inlineCount;
+    }
+
+    /** Returns the address of the {@code index}-th inline row. */
+    long getInlineRow(int index) {
+        return convertedRows.address() + convertedOffsets[index];
+    }
+
+    /** Returns an array that starts with the hashes of the rows that are not inline, and then of those that are. */
+    long[] getHashes() {
+        return hashes;
+    }
+
+    long getRetainedSize() {
+        return bytes.length + 2 * convertedRows.byteSize();
+    }
+
+    private void readHashes(int offset, int count) {
+
+        for (int index = 0; index < count; index++) {
+            hashes[index] = Bytes.getLong(bytes, offset + index * ReuseFormat.HASH_SIZE) & ReuseFormat.HASH_MASK;
+        }
+    }
+
+    private void convertRows(int start, int end, List<GroupParts> groups, int tag) {
+        convertedOffsets = Ints.ensureCapacity(convertedOffsets, inlineCount, inlineCount / 4);
+        converter.reset(bytes, start, end);
+        for (int index = 0; index < inlineCount; index++) {
+            convertedOffsets[index] = converter.convertRow(groups, tag);
+        }
+        convertedRows = converter.finish(convertedRows);
+    }
+}

@@ -1,0 +1,115 @@
+package io.trimfan.reuse.leaf;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.function.LongConsumer;
+
+/**
+ * Rows in a circular log, with CLOCK eviction: the oldest row makes room, unless it has been used since it was written, in
+ * which case it moves to the head. Not thread-safe.
+ */
+final class RowRing {
+    private static final int INDEX_DIVISOR = 16;
+
+    /** Bounds the pause of one insertion when a long run of rows is in use. */
+    private static final int MAX_MOVE_COUNT = 16;
+
+    private final MemorySegment memory;
+    private final long capacity;
+    private final RowIndex index;
+    private final LongConsumer evictionListener;
+
+    // The rows are in [tail, head), or after the head has wrapped, in [tail, wrapOffset) and [0, head).
+    private long head;
+    private long tail;
+    private long wrapOffset;
+    private boolean wrapped;
+    private long committedSize;
+
+    /** {@code evictionListener} receives the address of each row just before it is overwritten. */
+    RowRing(Arena arena, long totalSize, LongConsumer evictionListener) {
+        this.evictionListener = evictionListener;
+        long indexSize = totalSize / INDEX_DIVISOR;
+        memory = HugePages.reserveMemory(arena, totalSize - indexSize);
+        capacity = memory.byteSize() - RowMemory.PADDING_SIZE;
+        index = new RowIndex(HugePages.reserveMemory(arena, indexSize), memory.address());
+    }
+
+    RowIndex getIndex() {
+        return index;
+    }
+
+    /** Returns the size of the rows' memory that has ever been written. */
+    long getCommittedSize() {
+        return committedSize;
+    }
+
+    /** Spares a cached row from its next eviction. Threads that only read the ring may call this concurrently. */
+    void markReferenced(long row) {
+        if (!RowMemory.isReferenced(row)) {
+            setReferenced(row, true);
+        }
+    }
+
+    /** Copies a row from outside the ring. Returns false if it is too large, or if the oldest rows are all in use. */
+    boolean tryInsertRow(long row) {
+        int size = RowMemory.getSize(row);
+        if (size > capacity / 4) {
+            return false;
+        }
+        int moveCount = 0;
+        while (!tryReserve(size) || index.isFull()) {
+            if (moveCount == MAX_MOVE_COUNT) {
+                return false;
+            }
+            moveCount += advanceTail() ? 1 : 0;
+        }
+        appendRow(row, size);
+        return true;
+    }
+
+    /** Evicts or moves the oldest row, and returns whether it was moved. */
+    private boolean advanceTail() {
+        long row = memory.address() + tail;
+        int size = RowMemory.getSize(row);
+        boolean indexed = index.removeRow(row);
+        tail += size;
+        if (wrapped && tail == wrapOffset) {
+            wrapped = false;
+            tail = 0;
+        }
+        if (indexed && RowMemory.isReferenced(row) && tryReserve(size)) {
+            appendRow(row, size);
+            return true;
+        }
+        if (indexed) {
+            evictionListener.accept(row);
+        }
+        return false;
+    }
+
+    /** Whether {@code size} bytes are free at the head, which wraps around if they are free only at the start. */
+    private boolean tryReserve(int size) {
+        if (!wrapped && head + size > capacity) {
+            wrapped = head != tail;
+            wrapOffset = head;
+            tail = wrapped ? tail : 0;
+            head = 0;
+        }
+        return !wrapped || head + size <= tail;
+    }
+
+    private void appendRow(long source, int size) {
+        long row = memory.address() + head;
+        MemorySegment.copy(RowMemory.ALL, source, memory, head, size);
+        head += size;
+        committedSize = Math.max(committedSize, head);
+        setReferenced(row, false);
+        index.putRow(row);
+    }
+
+    private void setReferenced(long row, boolean referenced) {
+        memory.set(ValueLayout.JAVA_BOOLEAN, row - memory.address() + RowMemory.REFERENCED_OFFSET, referenced);
+    }
+}

@@ -1,0 +1,135 @@
+package io.trimfan.reuse.leaf;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.reuse.CacheReport;
+import io.trimfan.reuse.ReuseFormat;
+import java.lang.foreign.Arena;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * A leaf's bounded off-heap cache of trimmed candidate rows, shared by all roots and threads. A revision is never reused, so no
+ * row needs invalidation. The index takes a sixteenth of the capacity at once; the rest is committed as it fills.
+ */
+public final class TrimmedRowCache implements AutoCloseable {
+    public static final long MIN_CAPACITY = 16 << 10;
+    public static final long MAX_CAPACITY = 32L << 30;
+
+    /** The rows of a signature that has been idle for longer than this many others are left to eviction. */
+    private static final int MAX_SIGNATURE_COUNT = 8;
+
+    /** At 2,000 changes per second, a root may be away for a minute before it must forget what the leaf holds. */
+    private static final int MAX_JOURNAL_CAPACITY = 1 << 17;
+
+    /** The rows of one signature. The tag stands for the signature in cached rows, and is never reassigned. */
+    record Section(int tag, ChangeJournal journal) {}
+
+    private final Arena arena = Arena.ofShared();
+    private final RandomGenerator random;
+    private final int journalCapacity;
+
+    // The lock guards the ring, the journals and the fields below. Reading a row's memory needs the read lock.
+    private final StampedLock lock = new StampedLock();
+    private final RowRing ring;
+    private final SequencedMap<SignatureId, Section> sections = new LinkedHashMap<>();
+    private int lastTag;
+
+    /** Uses at most {@code capacity} bytes off the heap. {@code seed} must differ each time that a leaf starts. */
+    public TrimmedRowCache(long capacity, long seed) {
+        if (capacity < MIN_CAPACITY || capacity > MAX_CAPACITY) {
+            throw invalidArgument(
+                    "row cache capacity is %d bytes, expected %d to %d", capacity, MIN_CAPACITY, MAX_CAPACITY);
+        }
+        random = new SplittableRandom(seed);
+        journalCapacity = (int) Math.min(capacity / Long.SIZE, MAX_JOURNAL_CAPACITY);
+        ring = new RowRing(arena, capacity, this::recordEviction);
+    }
+
+    public long getCommittedSize() {
+        return ring.getCommittedSize();
+    }
+
+    Section openSection(SignatureId signatureId) {
+        long stamp = lock.writeLock();
+        try {
+            Section section = sections.get(signatureId);
+            if (section == null) {
+                section = new Section(++lastTag, new ChangeJournal(journalCapacity, random.nextLong() >>> 2));
+            }
+            sections.putLast(signatureId, section);
+            if (sections.size() > MAX_SIGNATURE_COUNT) {
+                sections.pollFirstEntry();
+            }
+            return section;
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+
+    /** Runs {@code reader}, during which no row moves. */
+    <T> T readRows(Function<RowRing, T> reader) {
+        long stamp = lock.readLock();
+        try {
+            checkState(arena.scope().isAlive(), "the row cache is closed");
+            return reader.apply(ring);
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+
+    /** Caches the inline rows of {@code frame}, and reports what has changed since the root last asked. */
+    CacheReport insertRows(Section section, ReuseFrame frame) {
+        long stamp = lock.writeLock();
+        try {
+            int duplicateCount = 0;
+            boolean storedAll = true;
+            for (int index = 0; index < frame.getInlineCount(); index++) {
+                long row = frame.getInlineRow(index);
+                if (RowMemory.getRevision(row) == ReuseFormat.NO_REVISION) {
+                    continue;
+                }
+                long hash = RowMemory.getHash(row);
+                long cached = ring.getIndex().findRow(section.tag, hash);
+                if (cached != 0
+                        && RowMemory.getEntityId(cached) == RowMemory.getEntityId(row)
+                        && RowMemory.getRevision(cached) == RowMemory.getRevision(row)) {
+                    ring.markReferenced(cached);
+                    duplicateCount++;
+                } else if (ring.tryInsertRow(row)) {
+                    section.journal.recordInsertion(hash);
+                } else {
+                    storedAll = false;
+                }
+            }
+            return section.journal.createReport(frame.getJournalPosition(), duplicateCount, storedAll);
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+
+    private void recordEviction(long row) {
+        for (Section section : sections.values()) {
+            if (section.tag == RowMemory.getTag(row)) {
+                section.journal.recordEviction(RowMemory.getHash(row));
+            }
+        }
+    }
+
+    /** Frees the memory. A decoder that still uses this cache fails with {@link IllegalStateException}. */
+    @Override
+    public void close() {
+        long stamp = lock.writeLock();
+        try {
+            arena.close();
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.trimfan.reuse.root;
+
+import io.trimfan.core.LruCache;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.Projection;
+import io.trimfan.reuse.ReuseFormat;
+import io.trimfan.reuse.RowDigest;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds reuse payloads. It trims only the rows that some leaf lacks, and transposes none. Each thread has its own. */
+public final class ReuseEncoder {
+    private static final int MAX_SIGNATURE_COUNT = 512;
+
+    private record KeyedRows(Projection projection, BitSet coldStartCandidates, RowKeys keys, RowSample sample) {}
+
+    private final LruCache<Signature, RowTrimmer> trimmers = new LruCache<>(MAX_SIGNATURE_COUNT, RowTrimmer::new);
+    private final RowDigest digest = new RowDigest();
+    private final TrimmedRows trimmedRows = new TrimmedRows();
+    private @Nullable KeyedRows latestKeys;
+    private @Nullable ReusePayload latestPayload;
+
+    /**
+     * Returns the reuse form of {@code projection}, which is valid until a call with another projection. Returns null if nothing
+     * can be reused: there are no rows, no candidate feature is read, or the caller has replaced one.
+     */
+    public @Nullable ReusePayload preparePayload(Projection projection) {
+        if (latestPayload != null && latestPayload.getProjection().equals(projection)) {
+            return latestPayload;
+        }
+        RowTrimmer trimmer = trimmers.getValue(projection.getSignature());
+        if (!trimmer.hasGroups()
+                || projection.getRowCount() > ReuseFormat.MAX_INDEX_COUNT
+                || !projection.readsStoredCandidates()) {
+            return null;
+        }
+        KeyedRows rows = getKeyedRows(projection);
+        latestPayload = new ReusePayload(projection, rows.keys, rows.sample, trimmer, trimmedRows);
+        return latestPayload;
+    }
+
+    /** Drops the references to the latest snapshot, and the scratch memory if an unusual request left too much. */
+    public void releaseSnapshot() {
+        latestKeys = null;
+        latestPayload = null;
+        trimmedRows.releaseExcess();
+    }
+
+    private KeyedRows getKeyedRows(Projection projection) {
+        FeatureSnapshot snapshot = projection.getSnapshot();
+        BitSet coldStart = snapshot.findColdStartCandidates(List.of(projection.getSignature()));
+        if (latestKeys == null
+                || !latestKeys.projection.hasSameRows(projection)
+                || !latestKeys.coldStartCandidates.equals(coldStart)) {
+            long[] ids = new long[projection.getRowCount()];
+            long[] revisions = new long[ids.length];
+            for (int row = 0; row < ids.length; row++) {
+                int candidate = projection.getCandidateIndex(row);
+                ids[row] = snapshot.candidates().ids()[candidate];
+                revisions[row] = coldStart.get(candidate)
+                        ? ReuseFormat.NO_REVISION
+                        : snapshot.candidates().getRevision(candidate);
+            }
+            latestKeys = new KeyedRows(
+                    projection, coldStart, new RowKeys(ids, revisions, digest), new RowSample(projection));
+        }
+        return latestKeys;
+    }
+}

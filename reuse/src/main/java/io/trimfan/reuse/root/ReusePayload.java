@@ -1,0 +1,117 @@
+package io.trimfan.reuse.root;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.trimfan.core.column.PayloadColumns;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.Projection;
+import io.trimfan.reuse.ReuseFormat;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The reuse payloads of one projection, which differ between leaves in their inline rows. Row numbers are those of the
+ * projection. Every {@code inlineRows} must include {@link RowKeys#getUncacheableRows}.
+ */
+public final class ReusePayload {
+
+    private final Projection projection;
+    private final RowKeys keys;
+    private final RowTrimmer trimmer;
+    private final TrimmedRows rows;
+    private final byte[] sharedColumns;
+    private final double inlineRowSize;
+
+    ReusePayload(Projection projection, RowKeys keys, RowSample sample, RowTrimmer trimmer, TrimmedRows rows) {
+        this.projection = projection;
+        this.keys = keys;
+        this.trimmer = trimmer;
+        this.rows = rows;
+        rows.reset(keys.getRowCount());
+        PayloadColumns columns = projection.getNonCandidatePayload();
+        sharedColumns = new byte[columns.getSize()];
+        columns.writeTo(MemorySegment.ofArray(sharedColumns));
+        inlineRowSize =
+                sample.isEmpty() ? trimmer.getMinRowSize() : sample.estimateTotal(this::trimRow) / keys.getRowCount();
+    }
+
+    public RowKeys getKeys() {
+        return keys;
+    }
+
+    /** Estimates the plain payload's size from a sample of rows. Measuring it would read every row. */
+    public long estimateRequiredBytes() {
+        return sharedColumns.length + Math.round((inlineRowSize - trimmer.getOverheadSize()) * keys.getRowCount());
+    }
+
+    /** Estimates {@link #getSize} without the rows' values. */
+    public long estimateSize(double inlineCount) {
+        return getEmptySize() + Math.round(inlineCount * (inlineRowSize - ReuseFormat.HASH_SIZE));
+    }
+
+    /** Returns the candidates of {@code inlineRows} whose values the snapshot lacks. */
+    public BitSet findCandidatesWithoutValues(BitSet inlineRows) {
+        BitSet candidates = new BitSet(0);
+        for (int row = inlineRows.nextSetBit(0); row >= 0; row = inlineRows.nextSetBit(row + 1)) {
+            if (!hasValues(row)) {
+                candidates.set(projection.getCandidateIndex(row));
+            }
+        }
+        return candidates;
+    }
+
+    public long getSize(BitSet inlineRows) {
+        long size = getEmptySize();
+        for (int row = inlineRows.nextSetBit(0); row >= 0; row = inlineRows.nextSetBit(row + 1)) {
+            size += trimRow(row) - ReuseFormat.HASH_SIZE;
+        }
+        return size;
+    }
+
+    /** Writes {@link #getSize} bytes at offset 0 of {@code target}. */
+    public void writePayload(BitSet inlineRows, long journalPosition, MemorySegment target) {
+        ByteBuffer buffer = target.asByteBuffer().order(LITTLE_ENDIAN);
+        keys.writeDigest(buffer);
+        buffer.putLong(journalPosition)
+                .putInt(sharedColumns.length)
+                .put(sharedColumns)
+                .put(Arrays.copyOf(inlineRows.toByteArray(), ReuseFormat.getBitSetSize(keys.getRowCount())));
+        keys.writeHashes(inlineRows, buffer);
+        for (int row = inlineRows.nextSetBit(0); row >= 0; row = inlineRows.nextSetBit(row + 1)) {
+            int size = trimRow(row);
+            buffer.put(rows.bytes, rows.offsets[row], size);
+        }
+    }
+
+    Projection getProjection() {
+        return projection;
+    }
+
+    private long getEmptySize() {
+        return (long) ReuseFormat.HEADER_SIZE
+                + sharedColumns.length
+                + ReuseFormat.getBitSetSize(keys.getRowCount())
+                + keys.getRowCount() * (long) ReuseFormat.HASH_SIZE;
+    }
+
+    private boolean hasValues(int row) {
+        return projection.getSnapshot().candidates().hasValues(projection.getCandidateIndex(row));
+    }
+
+    /** Trims a row unless that has been done, and returns its size. */
+    private int trimRow(int row) {
+        if (rows.sizes[row] == 0) {
+            int candidate = projection.getCandidateIndex(row);
+            FeatureSnapshot snapshot = projection.getSnapshot();
+            long revision = keys.getUncacheableRows().get(row)
+                    ? ReuseFormat.NO_REVISION
+                    : snapshot.candidates().getRevision(candidate);
+            rows.offsets[row] = rows.end;
+            trimmer.trimRow(snapshot, candidate, revision, rows);
+            rows.sizes[row] = rows.end - rows.offsets[row];
+        }
+        return rows.sizes[row];
+    }
+}

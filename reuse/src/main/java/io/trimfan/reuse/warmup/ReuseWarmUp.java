@@ -1,0 +1,158 @@
+package io.trimfan.reuse.warmup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.ColdStartRows;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.core.snapshot.Projector;
+import io.trimfan.reuse.CacheReport;
+import io.trimfan.reuse.ReuseFormat;
+import io.trimfan.reuse.leaf.ReuseDecoder;
+import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.reuse.root.ReuseEncoder;
+import io.trimfan.reuse.root.ReusePayload;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Synthetic reuse payloads that take the branches of a leaf's cache and decoder, so that the JIT compiles them before traffic. */
+public final class ReuseWarmUp {
+    /** Holds about half of the payloads' rows, so that hits, misses and evictions all occur. */
+    public static final long CACHE_CAPACITY = 192 << 10;
+
+    /** Together past C2's threshold of 5,000 calls, also for methods that were deoptimized on the way. */
+    private static final int ROUND_COUNT = 24;
+
+    private static final int PAYLOADS_PER_ROUND = 400;
+    private static final int REQUEST_COUNT = 16;
+    private static final int MIN_ROW_COUNT = 36;
+    private static final int ROW_COUNT_STEP = 7;
+    private static final int MAX_ROW_COUNT = 300;
+    private static final int DISTINCT_ROW_COUNT = 30;
+
+    /** One reuse payload. */
+    public record Request(MemorySegment payload, int rowCount) {}
+
+    private final Signature signature;
+    private final Projector projector = new Projector();
+    private final ReuseEncoder encoder = new ReuseEncoder();
+    private final RandomValues values = new RandomValues(1, 0.85);
+    private final List<Row> rows;
+
+    private ReuseWarmUp(Signature signature, List<GroupLayout> layouts) {
+        this.signature = signature;
+        rows = Stream.generate(() -> layouts.stream()
+                        .map(layout -> PackedGroup.of(layout, values.generateValues(layout.getFeatures())))
+                        .toList())
+                .map(groups -> Row.of(1, groups))
+                .limit(DISTINCT_ROW_COUNT)
+                .toList();
+    }
+
+    /** Returns requests to send in order, repeatedly. There are none if the signature allows no reuse. */
+    public static List<Request> createRequests(Signature signature) {
+        List<GroupLayout> layouts = ReuseFormat.createLayouts(signature);
+        return layouts.isEmpty()
+                ? List.of()
+                : IntStream.range(0, REQUEST_COUNT)
+                        .mapToObj(new ReuseWarmUp(signature, layouts)::createRequest)
+                        .toList();
+    }
+
+    /** Decodes payloads with every kind of feature. Each round starts anew, so that compiled code also sees memory grow. */
+    public static void decodeRequests() {
+        Signature signature = createSignature();
+        List<Request> requests = createRequests(signature);
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            // Repeating each request marks every row as referenced, so that insertions are dropped.
+            int repeatCount = round % 4 == 1 ? 2 : 1;
+            try (TrimmedRowCache cache = new TrimmedRowCache(CACHE_CAPACITY * (round % 3 + 1), round)) {
+                ReuseDecoder decoder = new ReuseDecoder(cache);
+                long position = ReuseFormat.NO_POSITION;
+                for (int index = 0; index < PAYLOADS_PER_ROUND; index++) {
+                    Request request = requests.get(index / repeatCount % REQUEST_COUNT);
+                    request.payload.set(ValueLayout.JAVA_LONG_UNALIGNED, ReuseFormat.POSITION_OFFSET, position);
+                    CacheReport report = decoder.decodePayload(signature, request.payload, request.rowCount)
+                            .report();
+                    position = report.firstPosition() + report.changes().length;
+                }
+            }
+        }
+    }
+
+    /**
+     * All requests share their even rows, which only request 0, the largest, has inline. The last request names a row that is
+     * not cached, and has the hash of one that is.
+     */
+    private Request createRequest(int index) {
+        int rowCount = index == 0 ? MAX_ROW_COUNT : MIN_ROW_COUNT + (REQUEST_COUNT - 1 - index) * ROW_COUNT_STEP;
+        long[] ids = new long[rowCount];
+        Row[] candidates = new Row[rowCount];
+        BitSet inlineRows = new BitSet();
+        for (int row = 0; row < rowCount; row++) {
+            ids[row] = (long) row * REQUEST_COUNT + (row % 2 == 0 ? 0 : index);
+            candidates[row] = rows.get(row % rows.size());
+            inlineRows.set(row, index == 0 || (row % 2 == 1 && index != 1));
+        }
+        if (index == REQUEST_COUNT - 1) {
+            ids[0]--;
+            candidates[0] =
+                    Row.of(candidates[0].getRevision() + ReuseFormat.ENTITY_MULTIPLIER, candidates[0].copyGroups());
+        }
+        InlineFeatures.Builder inline = new InlineFeatures.Builder(rowCount);
+        for (Feature feature : signature.getFeaturesExcept(Scope.CANDIDATE)) {
+            inline.addValues(feature, Collections.nCopies(inline.getRowCount(feature), values.generateValue(feature)));
+        }
+        FeatureSnapshot snapshot = new FeatureSnapshot(
+                FetchedRows.of(0, null), FetchedRows.of(ids, candidates), inline.build(), ColdStartRows.NONE);
+        ReusePayload payload = requireNonNull(encoder.preparePayload(projector.project(snapshot, signature)));
+        MemorySegment bytes = Arena.ofAuto().allocate(payload.getSize(inlineRows));
+        payload.writePayload(inlineRows, ReuseFormat.NO_POSITION, bytes);
+        return new Request(bytes, rowCount);
+    }
+
+    private static Signature createSignature() {
+        List<Feature> features = new ArrayList<>();
+        for (Scope scope : Scope.values()) {
+            features.add(Feature.of(scope.name(), scope, ValueType.FLOAT32).asNullable());
+        }
+        for (ValueType type : List.of(ValueType.INT8, ValueType.FLOAT16, ValueType.FLOAT32, ValueType.INT64)) {
+            addFeatures(features, 1, type, 19, false, false);
+            addFeatures(features, type == ValueType.FLOAT32 ? 130 : 2, type, 0, false, true);
+        }
+        addFeatures(features, 1, ValueType.INT8, 5, false, true);
+        addFeatures(features, 1, ValueType.INT64, 0, true, true);
+        addFeatures(features, 1, ValueType.INT64, 0, true, false);
+        return Signature.of(features);
+    }
+
+    private static void addFeatures(
+            List<Feature> features, int count, ValueType type, int dimension, boolean list, boolean nullable) {
+        for (int index = 0; index < count; index++) {
+            features.add(new Feature(
+                    "warm_up_" + features.size(),
+                    Scope.CANDIDATE,
+                    type,
+                    dimension,
+                    list,
+                    nullable,
+                    Feature.DEFAULT_GROUP));
+        }
+    }
+}

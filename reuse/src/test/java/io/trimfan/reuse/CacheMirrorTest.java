@@ -1,0 +1,134 @@
+package io.trimfan.reuse;
+
+import static io.trimfan.reuse.SampleRows.SIGNATURE;
+import static io.trimfan.reuse.SampleRows.createRange;
+import static io.trimfan.reuse.SampleRows.createSnapshot;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.reuse.root.CacheMirror;
+import io.trimfan.reuse.root.RowKeys;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class CacheMirrorTest {
+    @AutoClose
+    private final TrimmedRowCache cache = new TrimmedRowCache(64 << 10, 1);
+
+    private final ReuseLink root = new ReuseLink(cache);
+    private final ReuseLink otherRoot = new ReuseLink(cache);
+
+    @Test
+    void rootLearnsOfItsOwnRowsAndOfThoseThatAnotherRootSent() {
+        root.sendUnknownRows(createRange(0, 10), SIGNATURE).applyAnswer();
+        otherRoot.sendUnknownRows(createRange(10, 20), SIGNATURE).applyAnswer();
+        root.sendUnknownRows(createRange(0, 1), SIGNATURE).applyAnswer();
+
+        assertThat(root.findUnknownRows(createRange(0, 22), SIGNATURE).stream()).containsExactly(20, 21);
+    }
+
+    @Property(seed = "1", tries = 30)
+    void mirrorIsExactAfterEvictionsWhateverTheOrderOfAnswers(@ForAll long seed) {
+        try (TrimmedRowCache smallCache = new TrimmedRowCache(64 << 10, seed)) {
+            ReuseLink mirrored = new ReuseLink(smallCache);
+            ReuseLink other = new ReuseLink(smallCache);
+            Random random = new Random(seed);
+            mirrored.sendUnknownRows(createRange(0, 1), SIGNATURE).applyAnswer();
+            for (int round = 0; round < 30; round++) {
+                List<ReuseLink.Exchange> exchanges = new ArrayList<>();
+                for (int index = 0; index < 4; index++) {
+                    other.sendRows(
+                            createSnapshot(1, random.longs(20, 0, 900).toArray()), SIGNATURE, ReuseLink.selectAll(20));
+                    exchanges.add(mirrored.sendUnknownRows(createRange(0, 1), SIGNATURE));
+                }
+                Collections.shuffle(exchanges, random);
+                exchanges.forEach(ReuseLink.Exchange::applyAnswer);
+            }
+
+            BitSet unknownRows = mirrored.findUnknownRows(createRange(0, 900), SIGNATURE);
+            assertThat(unknownRows.cardinality()).isBetween(100, 800);
+            assertThat(other.sendRows(createRange(0, 900), SIGNATURE, new BitSet())
+                            .missingRows())
+                    .isEqualTo(unknownRows);
+        }
+    }
+
+    @Test
+    void restartedLeafIsForgottenAfterOneAnswer() {
+        root.sendUnknownRows(createRange(0, 10), SIGNATURE).applyAnswer();
+        try (TrimmedRowCache restartedCache = new TrimmedRowCache(64 << 10, 2)) {
+            ReuseLink reconnected = new ReuseLink(restartedCache, root.mirrors);
+
+            assertThat(reconnected.sendUnknownRows(createRange(0, 2), SIGNATURE).applyAnswer().missingRows().stream())
+                    .containsExactly(0, 1);
+            assertThat(reconnected.findUnknownRows(createRange(0, 10), SIGNATURE).stream())
+                    .hasSize(10);
+        }
+    }
+
+    @Test
+    void rootThatFellBehindTheJournalForgetsTheLeaf() {
+        root.sendUnknownRows(createRange(0, 10), SIGNATURE).applyAnswer();
+        otherRoot.sendUnknownRows(createRange(10, 2_000), SIGNATURE).applyAnswer();
+        root.sendUnknownRows(createRange(0, 1), SIGNATURE).applyAnswer();
+
+        assertThat(root.findUnknownRows(createRange(0, 10), SIGNATURE).stream()).hasSize(10);
+    }
+
+    @Test
+    void restartedRootNoticesThatTheLeafHoldsItsUnknownRows() {
+        otherRoot.sendUnknownRows(createRange(0, 300), SIGNATURE).applyAnswer();
+        root.sendUnknownRows(createRange(0, 100), SIGNATURE).applyAnswer();
+        double afterDuplicates = root.getMirror(SIGNATURE).getUnknownHitCount();
+        root.sendRows(createRange(100, 200), SIGNATURE, new BitSet()).applyAnswer();
+
+        assertThat(afterDuplicates)
+                .isPositive()
+                .isLessThan(root.getMirror(SIGNATURE).getUnknownHitCount());
+        assertThat(otherRoot.getMirror(SIGNATURE).getUnknownHitCount()).isZero();
+        assertThat(root.findUnknownRows(createRange(0, 201), SIGNATURE).stream())
+                .containsExactly(200);
+    }
+
+    @Test
+    void valuesAreNeededUntilEveryActiveLeafHoldsTheRow() {
+        assertThat(root.mirrors.isRowNeeded(3, 1)).isTrue();
+        root.sendUnknownRows(createRange(0, 10), SIGNATURE).applyAnswer();
+        assertThat(root.mirrors.isRowNeeded(3, 1)).isFalse();
+        assertThat(root.mirrors.isRowNeeded(3, 2)).isTrue();
+
+        root.mirrors.getMirror("cold-leaf", SIGNATURE.getId(), 0);
+        assertThat(root.mirrors.isRowNeeded(3, 1)).isTrue();
+
+        root.mirrors.getMirror("leaf", SIGNATURE.getId(), SECONDS.toNanos(5));
+        assertThat(root.mirrors.isRowNeeded(3, 1)).isFalse();
+    }
+
+    @Test
+    void newLeavesInheritNothingFromThoseThatLeft() {
+        RowKeys keys = root.preparePayload(createRange(0, 10), SIGNATURE).getKeys();
+        BitSet allRows = ReuseLink.selectAll(10);
+        for (int leaf = 0; leaf < 1_000; leaf++) {
+            long nowNanos = SECONDS.toNanos(leaf);
+            root.mirrors.runMaintenance(nowNanos);
+            CacheMirror mirror = root.mirrors.getMirror("leaf-" + leaf, SIGNATURE.getId(), nowNanos);
+            assertThat(mirror.findUnknownRows(createKeys())).isEqualTo(allRows);
+
+            mirror.recordFrame(keys, allRows, allRows)
+                    .applyAnswer(new CacheReport(0, new long[0], 0, true), new BitSet());
+            assertThat(mirror.findUnknownRows(createKeys()).stream()).isEmpty();
+        }
+    }
+
+    private RowKeys createKeys() {
+        return root.preparePayload(createRange(0, 10), SIGNATURE).getKeys();
+    }
+}

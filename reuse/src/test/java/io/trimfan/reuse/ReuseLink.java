@@ -1,0 +1,103 @@
+package io.trimfan.reuse;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.Projection;
+import io.trimfan.core.snapshot.Projector;
+import io.trimfan.reuse.leaf.ReuseDecoder;
+import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.reuse.root.CacheMirror;
+import io.trimfan.reuse.root.CacheMirrors;
+import io.trimfan.reuse.root.ReuseEncoder;
+import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.reuse.root.SentRows;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** One root thread connected to one leaf thread. */
+final class ReuseLink {
+    final ReuseDecoder decoder;
+    final CacheMirrors mirrors;
+    private final Projector projector = new Projector();
+    private final ReuseEncoder encoder = new ReuseEncoder();
+
+    /** A frame that the leaf has answered, and whose answer the root has yet to read. */
+    record Exchange(SentRows sent, CacheReport report, BitSet missingRows) {
+        Exchange applyAnswer() {
+            sent.applyAnswer(report, missingRows);
+            return this;
+        }
+    }
+
+    ReuseLink(TrimmedRowCache cache) {
+        this(cache, new CacheMirrors(1 << 20, 0));
+    }
+
+    ReuseLink(TrimmedRowCache cache, CacheMirrors mirrors) {
+        decoder = new ReuseDecoder(cache);
+        this.mirrors = mirrors;
+    }
+
+    static BitSet selectAll(int rowCount) {
+        BitSet rows = new BitSet();
+        rows.set(0, rowCount);
+        return rows;
+    }
+
+    static byte[] writePayload(ReusePayload payload, BitSet inlineRows, long position) {
+        byte[] bytes = new byte[(int) payload.getSize(inlineRows)];
+        Arrays.fill(bytes, (byte) 0xA5);
+        payload.writePayload(inlineRows, position, MemorySegment.ofArray(bytes));
+        return bytes;
+    }
+
+    ReusePayload preparePayload(FeatureSnapshot snapshot, Signature signature) {
+        return encoder.preparePayload(projector.project(snapshot, signature));
+    }
+
+    BitSet findUnknownRows(FeatureSnapshot snapshot, Signature signature) {
+        return getMirror(signature)
+                .findUnknownRows(preparePayload(snapshot, signature).getKeys());
+    }
+
+    /** Sends the rows that the mirror does not know of. */
+    Exchange sendUnknownRows(FeatureSnapshot snapshot, Signature signature) {
+        return sendRows(snapshot, signature, findUnknownRows(snapshot, signature));
+    }
+
+    /** Unless the leaf lacks rows, asserts that it assembled exactly the plain payload. */
+    Exchange sendRows(FeatureSnapshot snapshot, Signature signature, BitSet rows) {
+        ReusePayload payload = preparePayload(snapshot, signature);
+        BitSet inlineRows = rows.get(0, payload.getKeys().getRowCount());
+        inlineRows.or(payload.getKeys().getUncacheableRows());
+        SentRows sent =
+                getMirror(signature).recordFrame(payload.getKeys(), findUnknownRows(snapshot, signature), inlineRows);
+        byte[] bytes = writePayload(payload, inlineRows, sent.position());
+        Projection plain = projector.project(snapshot, signature);
+        ReuseDecoder.Result result =
+                decoder.decodePayload(signature, MemorySegment.ofArray(bytes), plain.getRowCount());
+        BitSet missingRows = new BitSet();
+        if (result instanceof ReuseDecoder.Assembled assembled) {
+            byte[] expected = new byte[plain.getPayloadSize()];
+            plain.writePayload(MemorySegment.ofArray(expected));
+            assertThat(Arrays.mismatch(assembled.payload().toArray(JAVA_BYTE), expected))
+                    .as("first offset that differs from the plain payload")
+                    .isEqualTo(-1);
+        } else {
+            missingRows = ((ReuseDecoder.MissingRows) result).rows();
+            assertThat(missingRows.isEmpty() || missingRows.intersects(inlineRows))
+                    .isFalse();
+        }
+        // The next frame is another request's, which looks its rows up again.
+        encoder.releaseSnapshot();
+        return new Exchange(sent, result.report(), missingRows);
+    }
+
+    CacheMirror getMirror(Signature signature) {
+        return mirrors.getMirror("leaf", signature.getId(), 0);
+    }
+}

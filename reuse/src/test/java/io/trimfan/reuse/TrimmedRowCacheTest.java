@@ -1,0 +1,165 @@
+package io.trimfan.reuse;
+
+import static io.trimfan.reuse.ReuseLink.selectAll;
+import static io.trimfan.reuse.SampleRows.SIGNATURE;
+import static io.trimfan.reuse.SampleRows.createRange;
+import static io.trimfan.reuse.SampleRows.createSnapshot;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.reuse.leaf.ReuseDecoder;
+import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.reuse.warmup.ReuseWarmUp;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Every assembled payload is also compared with the plain one, by {@link ReuseLink}. */
+class TrimmedRowCacheTest {
+    private static final BitSet NO_ROWS = new BitSet();
+
+    @AutoClose
+    private final TrimmedRowCache cache = new TrimmedRowCache(64 << 10, 1);
+
+    private final ReuseLink link = new ReuseLink(cache);
+
+    @Test
+    void rowIsFoundOnlyUnderItsSignatureAndRevision() {
+        link.sendRows(createSnapshot(1, 7, 8), SIGNATURE, selectAll(2));
+
+        assertThat(findMissingRows(createSnapshot(1, 8, 9, 7), SIGNATURE)).containsExactly(1);
+        assertThat(findMissingRows(createSnapshot(2, 7), SIGNATURE)).containsExactly(0);
+        assertThat(findMissingRows(createSnapshot(1, 7), Signature.of(List.of(SampleRows.COUNT))))
+                .containsExactly(0);
+    }
+
+    @Test
+    void collisionOfHashesCostsAResendAndNeverGivesTheOtherRow() {
+        FeatureSnapshot first = createSnapshot(1, 7);
+        FeatureSnapshot colliding = createSnapshot(1 + ReuseFormat.ENTITY_MULTIPLIER, 6);
+        assertThat(ReuseFormat.hashKey(7, 1)).isEqualTo(ReuseFormat.hashKey(6, 1 + ReuseFormat.ENTITY_MULTIPLIER));
+        link.sendRows(first, SIGNATURE, selectAll(1));
+
+        assertThat(findMissingRows(colliding, SIGNATURE)).containsExactly(0);
+
+        link.sendRows(colliding, SIGNATURE, selectAll(1));
+        assertThat(findMissingRows(colliding, SIGNATURE)).isEmpty();
+        assertThat(findMissingRows(first, SIGNATURE)).containsExactly(0);
+    }
+
+    @Test
+    void rowsInUseOutlastAStreamOfOthers() {
+        FeatureSnapshot popular = createRange(0, 10);
+        link.sendRows(popular, SIGNATURE, selectAll(10));
+        for (int id = 10; id < 10_000; id += 50) {
+            link.sendRows(createRange(id, id + 50), SIGNATURE, selectAll(50));
+            assertThat(findMissingRows(popular, SIGNATURE)).isEmpty();
+        }
+
+        assertThat(findMissingRows(createRange(10, 60), SIGNATURE)).hasSize(50);
+        assertThat(cache.getCommittedSize()).isLessThan(64 << 10);
+    }
+
+    @Test
+    void payloadLargerThanTheCacheIsAssembled() {
+        assertThat(link.sendRows(createRange(0, 5_000), SIGNATURE, selectAll(5_000)).missingRows().stream())
+                .isEmpty();
+    }
+
+    @Test
+    void rowLargerThanAQuarterOfTheCacheIsScoredButNotStored() {
+        FeatureSnapshot snapshot = createSnapshot(new long[] {1}, new Row[] {createLongRow(4_000)});
+
+        assertThat(link.sendRows(snapshot, SIGNATURE, selectAll(1)).report().storedAllRows())
+                .isFalse();
+        assertThat(findMissingRows(snapshot, SIGNATURE)).containsExactly(0);
+    }
+
+    @Test
+    void smallPayloadCannotStandForOneAboveTheSizeLimit() {
+        try (TrimmedRowCache largeCache = new TrimmedRowCache(4 << 20, 1)) {
+            ReuseLink largeLink = new ReuseLink(largeCache);
+            Row row = createLongRow(60_000);
+            largeLink.sendRows(createSnapshot(new long[1], new Row[] {row}), SIGNATURE, selectAll(1));
+            FeatureSnapshot repeated = createSnapshot(
+                    new long[1_000], Collections.nCopies(1_000, row).toArray(Row[]::new));
+            MemorySegment payload = MemorySegment.ofArray(
+                    ReuseLink.writePayload(largeLink.preparePayload(repeated, SIGNATURE), NO_ROWS, 0));
+
+            assertThatThrownBy(() -> largeLink.decoder.decodePayload(SIGNATURE, payload, 1_000))
+                    .isInstanceOf(TrimfanException.class)
+                    .hasMessageContaining("above the limit");
+        }
+    }
+
+    @Test
+    void threadsThatEvictEachOthersRowsAssembleTheRightPayloads() {
+        long assembledCount = IntStream.range(0, 4)
+                .parallel()
+                .mapToLong(seed -> {
+                    ReuseLink threadLink = new ReuseLink(cache);
+                    SplittableRandom random = new SplittableRandom(seed);
+                    return Stream.generate(() -> createSnapshot(
+                                    random.nextInt(1, 3),
+                                    random.longs(20, 0, 400).toArray()))
+                            .limit(1_000)
+                            .filter(snapshot -> threadLink
+                                    .sendUnknownRows(snapshot, SIGNATURE)
+                                    .applyAnswer()
+                                    .missingRows()
+                                    .isEmpty())
+                            .count();
+                })
+                .sum();
+
+        assertThat(assembledCount).isGreaterThan(1_000);
+    }
+
+    @Test
+    void closedCacheRefusesPayloads() {
+        TrimmedRowCache closed = new TrimmedRowCache(TrimmedRowCache.MIN_CAPACITY, 1);
+        closed.close();
+
+        assertThatThrownBy(() -> new ReuseLink(closed).sendRows(createRange(0, 1), SIGNATURE, NO_ROWS))
+                .hasMessage("the row cache is closed");
+    }
+
+    @Test
+    void warmUpRequestsAreHitsMissesAndACollision() {
+        List<Class<?>> outcomes = ReuseWarmUp.createRequests(SIGNATURE).stream()
+                .<Class<?>>map(request -> link.decoder
+                        .decodePayload(SIGNATURE, request.payload(), request.rowCount())
+                        .getClass())
+                .toList();
+
+        assertThat(outcomes)
+                .startsWith(ReuseDecoder.Assembled.class, ReuseDecoder.MissingRows.class, ReuseDecoder.Assembled.class)
+                .endsWith(ReuseDecoder.MissingRows.class);
+    }
+
+    private List<Integer> findMissingRows(FeatureSnapshot snapshot, Signature signature) {
+        return link.sendRows(snapshot, signature, NO_ROWS).missingRows().stream()
+                .boxed()
+                .toList();
+    }
+
+    private static Row createLongRow(int listLength) {
+        Map<String, FeatureValue> values = new RandomValues(1, 0).generateValues(SIGNATURE.getFeatures());
+        values.put("tags", FeatureValue.ofEncoded(SampleRows.TAGS, listLength, index -> index));
+        return Row.of(1, List.of(PackedGroup.of(SampleRows.LAYOUT, values)));
+    }
+}

@@ -1,0 +1,168 @@
+package io.trimfan.root.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.root.metrics.AttemptKind;
+import io.trimfan.root.replica.AttemptListener;
+import io.trimfan.root.replica.ByteBudget;
+import io.trimfan.root.replica.LeafConnection;
+import io.trimfan.root.scoring.MissingPartition.Reason;
+import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.Message.ScoreReply;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** One try to get a partition's scores from one leaf. It takes one frame, and more only if the leaf lacks rows. */
+final class Attempt implements AttemptListener {
+    /** Receives the outcome. Unless the attempt is abandoned, exactly one method is called. */
+    interface Listener {
+        void onReply(Attempt attempt, ScoreReply reply, Signature modelSignature);
+
+        void onSignatureMismatch(Attempt attempt, Signature requiredSignature);
+
+        /** The snapshot lacks values that the leaf needs, and the store did not supply them. */
+        void onValuesUnavailable();
+
+        void onFailure(Reason reason);
+    }
+
+    private final CallContext context;
+    private final LeafConnection connection;
+    private final Announcement target;
+    private final AttemptKind kind;
+    private final Listener listener;
+    private Transfer transfer;
+    private FrameSender.@Nullable SentFrame latestFrame;
+    private int frameCount;
+
+    /** What the attempt has earned beyond the budget's limit on savings. It pays for a repair first. */
+    private double spareBytes;
+
+    private boolean awaitingAnswer;
+    private boolean pending = true;
+
+    Attempt(
+            CallContext context,
+            LeafConnection connection,
+            Announcement target,
+            AttemptKind kind,
+            Transfer transfer,
+            Listener listener) {
+        this.context = context;
+        this.connection = connection;
+        this.target = target;
+        this.kind = kind;
+        this.transfer = transfer;
+        this.listener = listener;
+    }
+
+    /** {@code startNanos} is when the selection of the transfer began. */
+    void start(long startNanos) {
+        context.engine()
+                .metrics()
+                .getVersionMetrics(target.model(), target.version())
+                .recordAttempt(kind);
+        sendFrame(startNanos);
+    }
+
+    LeafConnection getConnection() {
+        return connection;
+    }
+
+    boolean isPending() {
+        return pending;
+    }
+
+    /** Whether a frame is on its way, so that any delay is the leaf's or the network's. */
+    boolean isAwaitingAnswer() {
+        return pending && awaitingAnswer;
+    }
+
+    /** Requires that a frame has been sent. */
+    FrameSender.SentFrame getLatestFrame() {
+        return requireNonNull(latestFrame);
+    }
+
+    void abandon() {
+        if (isAwaitingAnswer()) {
+            connection.abandonAttempt(this);
+        }
+        pending = false;
+    }
+
+    @Override
+    public void onReply(ScoreReply reply, Signature modelSignature) {
+        pending = false;
+        context.engine().metrics().recordReply(frameCount > 1);
+        listener.onReply(this, reply, modelSignature);
+    }
+
+    @Override
+    public void onMissingRows(BitSet rows, boolean storedAllRows) {
+        awaitingAnswer = false;
+        long startNanos = context.getNanoTime();
+        transfer = context.engine()
+                .transfers()
+                .selectRepair((ReuseTransfer) transfer, rows, storedAllRows, context.payloads());
+        sendFrame(startNanos);
+    }
+
+    @Override
+    public void onSignatureMismatch(Signature requiredSignature) {
+        pending = false;
+        listener.onSignatureMismatch(this, requiredSignature);
+    }
+
+    @Override
+    public void onFailure(Reason reason) {
+        pending = false;
+        listener.onFailure(reason);
+    }
+
+    private void sendFrame(long startNanos) {
+        try {
+            BitSet candidates = transfer.findCandidatesToLoad(context.payloads());
+            if (!candidates.isEmpty()) {
+                context.values().loadValues(candidates, this::resumeSend);
+                return;
+            }
+            boolean firstRouting = kind == AttemptKind.FIRST && frameCount == 0;
+            latestFrame = context.frames().sendFrame(connection, target, transfer, firstRouting, startNanos, this);
+            awaitingAnswer = true;
+            chargeBudget(latestFrame);
+            frameCount++;
+        } catch (TrimfanException e) {
+            if (e.getCode() != Code.TOO_LARGE) {
+                throw e;
+            }
+            onFailure(Reason.PAYLOAD_TOO_LARGE);
+        }
+    }
+
+    private void resumeSend(boolean loaded) {
+        if (!pending) {
+            return;
+        }
+        if (!loaded) {
+            pending = false;
+            listener.onValuesUnavailable();
+        } else if (connection.getAnnouncement() == null) {
+            onFailure(Reason.UNAVAILABLE);
+        } else {
+            sendFrame(context.getNanoTime());
+        }
+    }
+
+    // Resends and failovers follow a fault, which the bound on bytes leaves out.
+    private void chargeBudget(FrameSender.SentFrame frame) {
+        if (kind == AttemptKind.FIRST || kind == AttemptKind.HEDGE) {
+            int requiredBytes = frame.content().requiredBytes();
+            double earnedBytes =
+                    kind == AttemptKind.FIRST && frameCount == 0 ? ByteBudget.getAllowance(requiredBytes) : spareBytes;
+            spareBytes = connection.getByteBudget().addBytes(earnedBytes - frame.payloadSize(), requiredBytes);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package io.trimfan.root.engine;
+
+import io.trimfan.transport.Scheduler;
+
+/** What the partition calls and attempts of one fan-out share. */
+record CallContext(
+        EngineContext engine,
+        Scheduler scheduler,
+        FanOutInput input,
+        PayloadFactory payloads,
+        ValueLoader values,
+        FrameSender frames) {
+    long getNanoTime() {
+        return scheduler.getNanoTime();
+    }
+}

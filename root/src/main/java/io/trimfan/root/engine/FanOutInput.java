@@ -1,0 +1,11 @@
+package io.trimfan.root.engine;
+
+import io.trimfan.root.fetch.RequiredGroups;
+
+/**
+ * What every frame of a fan-out has in common.
+ *
+ * @param groups the groups that the snapshot's rows were checked for
+ * @param replicaSeed the random part of the choice of replicas, which is the same for all partitions
+ */
+record FanOutInput(long requestId, RequiredGroups groups, long timeoutNanos, long responseDueNanos, long replicaSeed) {}

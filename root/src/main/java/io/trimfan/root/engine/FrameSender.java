@@ -1,0 +1,76 @@
+package io.trimfan.root.engine;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.trimfan.root.metrics.RootMetrics;
+import io.trimfan.root.metrics.Stage;
+import io.trimfan.root.replica.AttemptListener;
+import io.trimfan.root.replica.LeafConnection;
+import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.Message.ScoreRequest;
+import io.trimfan.transport.Scheduler;
+
+/** Builds and sends the frames of one fan-out, and counts their bytes. */
+final class FrameSender {
+    /** A frame that has left. */
+    record SentFrame(PayloadContent content, int payloadSize, long sentNanos) {}
+
+    private final RootMetrics metrics;
+    private final Scheduler scheduler;
+    private final FanOutInput input;
+    private final PayloadFactory payloads;
+    private long firstSendNanos;
+    private long buildNanos;
+    private long sentBytes;
+    private long requiredBytes;
+
+    FrameSender(RootMetrics metrics, Scheduler scheduler, FanOutInput input, PayloadFactory payloads) {
+        this.metrics = metrics;
+        this.scheduler = scheduler;
+        this.input = input;
+        this.payloads = payloads;
+    }
+
+    /**
+     * Sends {@code transfer} for the version {@code target}, whose selection began at {@code startNanos}. With {@code
+     * firstRouting}, the frame counts towards the leaf's required bytes.
+     */
+    SentFrame sendFrame(
+            LeafConnection connection,
+            Announcement target,
+            Transfer transfer,
+            boolean firstRouting,
+            long startNanos,
+            AttemptListener listener) {
+        Transfer.Body body = transfer.buildBody(payloads);
+        long sentNanos = scheduler.getNanoTime();
+        buildNanos += sentNanos - startNanos;
+        firstSendNanos = sentBytes == 0 ? sentNanos : firstSendNanos;
+        int frameRequiredBytes = firstRouting ? body.content().requiredBytes() : 0;
+        ScoreRequest request = new ScoreRequest(
+                input.requestId(),
+                body.signature().getId(),
+                target.versionId(),
+                body.sentRows() != null,
+                sentNanos,
+                Math.clamp(NANOSECONDS.toMicros(input.responseDueNanos() - sentNanos), 0, Integer.MAX_VALUE),
+                body.content().rowCount(),
+                frameRequiredBytes,
+                body.payload());
+        int length = body.signature().equals(target.signature()) ? 0 : connection.defineUnion(body.signature());
+        length += connection.sendRequest(request, body.signature(), body.sentRows(), listener);
+        sentBytes += length;
+        requiredBytes += frameRequiredBytes;
+        metrics.getVersionMetrics(target.model(), target.version()).recordFrame(length, frameRequiredBytes);
+        return new SentFrame(body.content(), body.payload().getSize(), sentNanos);
+    }
+
+    /** Records the totals of a fan-out that began at {@code startNanos}. */
+    void recordTotals(long startNanos, int partitionCount) {
+        if (sentBytes > 0) {
+            metrics.recordStage(Stage.FIRST_SEND, firstSendNanos - startNanos);
+        }
+        metrics.recordStage(Stage.PROJECTION, buildNanos);
+        metrics.recordBytes(sentBytes, requiredBytes, payloads.getSnapshot().estimateStoredBytes() * partitionCount);
+    }
+}

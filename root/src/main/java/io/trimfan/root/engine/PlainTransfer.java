@@ -1,0 +1,37 @@
+package io.trimfan.root.engine;
+
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.Signature;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends every column.
+ *
+ * @param union the signature of every feature, if the payload is to be untrimmed
+ */
+record PlainTransfer(Signature signature, @Nullable Signature union) implements Transfer {
+    @Override
+    public BitSet findCandidatesToLoad(PayloadFactory payloads) {
+        return union != null || signature.readsScope(Scope.CANDIDATE)
+                ? payloads.getSnapshot().candidates().findRowsWithoutValues()
+                : new BitSet(0);
+    }
+
+    @Override
+    public long estimateSize(int requiredBytes) {
+        return requiredBytes;
+    }
+
+    @Override
+    public Body buildBody(PayloadFactory payloads) {
+        PayloadContent content = payloads.describeColumns(signature);
+        // The union is left out if a feature that the model does not read would cost a candidate its score.
+        Signature payloadSignature = union != null
+                        && union.containsAll(signature)
+                        && payloads.describeColumns(union).rowCount() == content.rowCount()
+                ? union
+                : signature;
+        return new Body(payloads.buildColumns(payloadSignature), payloadSignature, content, null);
+    }
+}

@@ -1,0 +1,37 @@
+package io.trimfan.root.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.reuse.root.CacheMirror;
+import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.reuse.root.SentRows;
+import java.util.BitSet;
+
+/**
+ * Sends {@code inlineRows}, and only the hashes of the other candidate rows.
+ *
+ * @param unknownRows the rows that {@code mirror} did not know the leaf to hold
+ * @param repair whether the leaf has answered an earlier frame of this attempt with missing rows
+ */
+record ReuseTransfer(
+        Signature signature, CacheMirror mirror, BitSet unknownRows, BitSet inlineRows, long size, boolean repair)
+        implements Transfer {
+    @Override
+    public BitSet findCandidatesToLoad(PayloadFactory payloads) {
+        return requireNonNull(payloads.findReusePayload(signature)).findCandidatesWithoutValues(inlineRows);
+    }
+
+    @Override
+    public long estimateSize(int requiredBytes) {
+        return size;
+    }
+
+    @Override
+    public Body buildBody(PayloadFactory payloads) {
+        ReusePayload rows = requireNonNull(payloads.findReusePayload(signature));
+        SentRows sentRows = mirror.recordFrame(rows.getKeys(), unknownRows, inlineRows);
+        return new Body(
+                payloads.buildRows(rows, sentRows), signature, payloads.describeRows(signature, rows), sentRows);
+    }
+}

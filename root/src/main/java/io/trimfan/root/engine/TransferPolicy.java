@@ -1,0 +1,118 @@
+package io.trimfan.root.engine;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.primitives.Ints;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.reuse.root.CacheMirror;
+import io.trimfan.reuse.root.CacheMirrors;
+import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.root.fetch.ValueDemand;
+import io.trimfan.root.replica.ByteBudget;
+import io.trimfan.root.replica.ClusterView;
+import io.trimfan.root.replica.LeafConnection;
+import io.trimfan.transport.Frame;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a frame is plain or reuses rows, and which rows it has inline. Thread-safe. See journal/row-reuse.md. */
+final class TransferPolicy {
+    /** With fewer rows, a plain frame is small anyway. */
+    private static final int MIN_REUSE_CANDIDATE_COUNT = 32;
+
+    /** Reuse is not worth its keys unless a frame of only cached rows is at most this share of a plain one. */
+    private static final double MAX_HIT_RATIO = 0.8;
+
+    /** An inline row's key and size may add at most this share to its values. */
+    private static final double MAX_MISS_RATIO = 1.33;
+
+    /** A second exchange costs the first frame's bytes again, and about as much in time. */
+    private static final int PROBE_COST_FACTOR = 3;
+
+    /** How long after a plain frame requests fetch the values of all their rows. */
+    private static final long PLAIN_PERIOD_NANOS = SECONDS.toNanos(1);
+
+    private final EngineSettings settings;
+    private final ClusterView view;
+    private final CacheMirrors mirrors;
+    private volatile long lastPlainNanos;
+
+    TransferPolicy(EngineSettings settings, ClusterView view, long mirrorBytes, long nowNanos) {
+        this.settings = settings;
+        this.view = view;
+        mirrors = new CacheMirrors(mirrorBytes, nowNanos);
+        lastPlainNanos = nowNanos;
+    }
+
+    /** Predicts the rows whose values a request will send. A row that it overlooks costs a second fetch. */
+    ValueDemand predictDemand(int candidateCount, long nowNanos) {
+        mirrors.runMaintenance(nowNanos);
+        return candidateCount < MIN_REUSE_CANDIDATE_COUNT || nowNanos - lastPlainNanos < PLAIN_PERIOD_NANOS
+                ? ValueDemand.ALWAYS
+                : mirrors::isRowNeeded;
+    }
+
+    Transfer selectUntrimmed(Signature signature) {
+        return new PlainTransfer(signature, view.getUnionSignature());
+    }
+
+    /** Selects the first frame of an attempt. */
+    Transfer selectTransfer(LeafConnection connection, Signature signature, PayloadFactory payloads, long nowNanos) {
+        if (payloads.getSnapshot().getCandidateCount() >= MIN_REUSE_CANDIDATE_COUNT
+                && payloads.readsStoredCandidates(signature)) {
+            Transfer reuse = planReuse(connection, signature, payloads, nowNanos);
+            if (reuse != null) {
+                return reuse;
+            }
+            lastPlainNanos = nowNanos;
+        }
+        return settings.trimming() ? new PlainTransfer(signature, null) : selectUntrimmed(signature);
+    }
+
+    /** Selects the frame that follows the leaf's answer that it lacks {@code missingRows}. A second repair is plain. */
+    Transfer selectRepair(ReuseTransfer previous, BitSet missingRows, boolean storedAllRows, PayloadFactory payloads) {
+        if (previous.repair()) {
+            return new PlainTransfer(previous.signature(), null);
+        }
+        ReusePayload rows = requireNonNull(payloads.findReusePayload(previous.signature()));
+        BitSet inlineRows = (BitSet) missingRows.clone();
+        inlineRows.or(storedAllRows ? rows.getKeys().getUncacheableRows() : previous.inlineRows());
+        return new ReuseTransfer(
+                previous.signature(),
+                previous.mirror(),
+                inlineRows,
+                inlineRows,
+                rows.estimateSize(inlineRows.cardinality()),
+                true);
+    }
+
+    private @Nullable Transfer planReuse(
+            LeafConnection connection, Signature signature, PayloadFactory payloads, long nowNanos) {
+        if (!settings.trimming() || !settings.rowReuse().isEnabled() || !connection.acceptsReusePayloads()) {
+            return null;
+        }
+        ReusePayload rows = payloads.findReusePayload(signature);
+        if (rows == null) {
+            return null;
+        }
+        int requiredBytes = Ints.saturatedCast(rows.estimateRequiredBytes());
+        long minSize = rows.estimateSize(0);
+        if (requiredBytes > Frame.MAX_BODY_LENGTH / MAX_MISS_RATIO
+                || minSize > MAX_HIT_RATIO * requiredBytes
+                || rows.estimateSize(rows.getKeys().getRowCount()) > MAX_MISS_RATIO * requiredBytes) {
+            return null;
+        }
+        CacheMirror mirror = mirrors.getMirror(connection.getLeafId(), signature.getId(), nowNanos);
+        BitSet unknownRows = mirror.findUnknownRows(rows.getKeys());
+        // While the leaf holds many rows that this root does not know of, asking first is cheaper than sending them.
+        double expectedHitCount = Math.min(mirror.getUnknownHitCount(), unknownRows.cardinality());
+        boolean probe = rows.estimateSize(expectedHitCount) > PROBE_COST_FACTOR * minSize;
+        BitSet inlineRows = probe ? rows.getKeys().getUncacheableRows() : unknownRows;
+        long size =
+                rows.estimateSize(unknownRows.cardinality() - (probe ? expectedHitCount : 0)) + (probe ? minSize : 0);
+        return connection.getByteBudget().canSpend(size - ByteBudget.getAllowance(requiredBytes))
+                ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, size, false)
+                : null;
+    }
+}

@@ -1,0 +1,78 @@
+package io.trimfan.root.engine;
+
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.fetch.RowCache;
+import io.trimfan.root.fetch.RowLookup;
+import io.trimfan.root.fetch.ValueDemand;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Fetches the values of rows that a snapshot has only as revisions, when a leaf turns out to need them. The attempts that ask
+ * at about the same time share one fetch.
+ */
+final class ValueLoader {
+    /** Receives whether the values are now in the snapshot. They are not if the fetch failed, or if a row has changed since. */
+    interface Callback {
+        void onLoaded(boolean succeeded);
+    }
+
+    private final RowCache rowCache;
+    private final Lane lane;
+    private final FanOutInput input;
+    private final PayloadFactory payloads;
+    private final BitSet requestedCandidates = new BitSet(0);
+    private final List<Callback> callbacks = new ArrayList<>(0);
+    private final Consumer<Runnable> stepRunner;
+
+    /** {@code stepRunner} runs each asynchronous step, unless the fan-out has ended. */
+    ValueLoader(
+            RowCache rowCache, Lane lane, FanOutInput input, PayloadFactory payloads, Consumer<Runnable> stepRunner) {
+        this.rowCache = rowCache;
+        this.lane = lane;
+        this.input = input;
+        this.payloads = payloads;
+        this.stepRunner = stepRunner;
+    }
+
+    void loadValues(BitSet candidates, Callback callback) {
+        if (callbacks.isEmpty()) {
+            lane.scheduler().execute(() -> stepRunner.accept(this::startFetch));
+        }
+        requestedCandidates.or(candidates);
+        callbacks.add(callback);
+    }
+
+    private void startFetch() {
+        int[] indexes = requestedCandidates.stream().toArray();
+        List<Callback> waiting = List.copyOf(callbacks);
+        requestedCandidates.clear();
+        callbacks.clear();
+        long[] candidateIds = payloads.getSnapshot().candidates().ids();
+        long[] ids =
+                Arrays.stream(indexes).mapToLong(index -> candidateIds[index]).toArray();
+        long nowNanos = lane.scheduler().getNanoTime();
+        RowLookup lookup = rowCache.lookUpRows(Scope.CANDIDATE, ids, input.groups(), ValueDemand.ALWAYS, nowNanos);
+        // The other half of the time is left for starting again with a new snapshot.
+        lane.runWhenDone(
+                lookup.getCompletion(),
+                (input.responseDueNanos() - nowNanos) / 2,
+                _ -> {},
+                () -> stepRunner.accept(() -> finishFetch(indexes, lookup.collectRows(), waiting)));
+    }
+
+    private void finishFetch(int[] indexes, FetchedRows loaded, List<Callback> waiting) {
+        FeatureSnapshot snapshot = payloads.getSnapshot();
+        FetchedRows merged = snapshot.candidates().mergeValues(indexes, loaded);
+        if (merged != null) {
+            payloads.replaceSnapshot(
+                    new FeatureSnapshot(snapshot.user(), merged, snapshot.inline(), snapshot.coldStart()));
+        }
+        waiting.forEach(callback -> callback.onLoaded(merged != null));
+    }
+}
