@@ -12,6 +12,7 @@ import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.PendingWrite;
 import io.trimfan.transport.Scheduler;
 import io.trimfan.transport.netty.EventLoops;
 import java.io.IOException;
@@ -25,7 +26,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -36,13 +36,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * One root's cache on a real, scratch store: 200 lookups of 900 candidates and 2,000 updates per second. It stands for a
+ * One root's cache on a real, scratch store: lookups of 900 candidates, and updates. It stands for a
  * root whose leaves hold every row. Each phase reports the fetch stage's latency, the rows read and the worst staleness.
  */
 @Command(name = "FeedMeasurement", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class FeedMeasurement implements Callable<Integer> {
     private static final int CANDIDATE_COUNT = 900;
-    private static final int LOOKUPS_PER_SECOND = 200;
     private static final int FETCH_TIMEOUT_MILLIS = 80;
     private static final int ROWS_PER_BATCH = 1000;
     private static final List<PackedGroup> GROUPS = SyntheticRows.createGroups(1100);
@@ -61,6 +60,15 @@ public final class FeedMeasurement implements Callable<Integer> {
     @Option(names = "--posts")
     int postCount = 1_000_000;
 
+    @Option(names = "--lookups-per-second")
+    int lookupRate = 200;
+
+    @Option(names = "--updates-per-second")
+    int updateRate = 2000;
+
+    @Option(names = "--uniform", description = "Posts are equally popular, and every lookup needs values.")
+    boolean uniform;
+
     @Option(names = "--server-pids", split = ",")
     List<String> serverIds = List.of();
 
@@ -70,7 +78,7 @@ public final class FeedMeasurement implements Callable<Integer> {
     private final AtomicLong hotRevision = new AtomicLong();
     private final AtomicLong hotRevisionCount = new AtomicLong();
     private final AtomicLong writtenRowCount = new AtomicLong();
-    private AtomicLongArray revisions = new AtomicLongArray(0);
+    private long[] revisions = new long[0];
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new FeedMeasurement()).execute(arguments));
@@ -78,7 +86,7 @@ public final class FeedMeasurement implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        revisions = new AtomicLongArray(postCount);
+        revisions = new long[postCount];
         try (FeatureStore writer = FeatureStore.open(uri);
                 FeatureStore reader = FeatureStore.open(uri);
                 FeatureStore otherRoots = FeatureStore.open(uri);
@@ -100,10 +108,9 @@ public final class FeedMeasurement implements Callable<Integer> {
                 int seconds = Integer.parseInt(phase.substring(0, phase.indexOf(':')));
                 String action = phase.substring(phase.indexOf(':') + 1);
                 runInBackground(
-                        executor,
-                        2000,
+                        executor, updateRate,
                         seconds,
-                        random -> writeRows(writer, SyntheticRows.drawZipfId(random, postCount)));
+                        random -> writeRows(writer, uniform ? random.nextLong(postCount) : SyntheticRows.drawZipfId(random, postCount)));
                 switch (action) {
                     case "steady" -> {}
                     case "hot-row" -> runInBackground(executor, 100, seconds, _ -> writeRows(writer, 0));
@@ -139,19 +146,18 @@ public final class FeedMeasurement implements Callable<Integer> {
         });
     }
 
-    private CompletableFuture<?> writeRows(FeatureStore writer, long... ids) {
-        return writer.writeRows(
-                        CANDIDATE,
-                        Arrays.stream(ids)
-                                .mapToObj(id -> new EntityWrite(id, GROUPS))
-                                .toList())
-                .thenAccept(newRevisions -> {
-                    writtenRowCount.addAndGet(ids.length);
-                    for (int index = 0; index < ids.length; index++) {
-                        supersededNanosByRevision.put(
-                                revisions.getAndSet((int) ids[index], newRevisions[index]), System.nanoTime());
-                    }
-                });
+    /** A store applies writes in call order, but may acknowledge them in any. */
+    private synchronized CompletableFuture<?> writeRows(FeatureStore writer, long... ids) {
+        PendingWrite write = writer.submitRows(CANDIDATE, Arrays.stream(ids).mapToObj(id -> new EntityWrite(id, GROUPS)).toList());
+        long[] oldRevisions = new long[ids.length];
+        for (int index = 0; index < ids.length; index++) {
+            oldRevisions[index] = revisions[(int) ids[index]];
+            revisions[(int) ids[index]] = write.firstRevision() + index;
+        }
+        return write.acknowledged().thenRun(() -> {
+            writtenRowCount.addAndGet(ids.length);
+            Arrays.stream(oldRevisions).forEach(revision -> supersededNanosByRevision.put(revision, System.nanoTime()));
+        });
     }
 
     private String measureLookups(RowCache cache, Scheduler lane, int seconds) {
@@ -162,7 +168,7 @@ public final class FeedMeasurement implements Callable<Integer> {
         hotRevisionCount.set(0);
         writtenRowCount.set(0);
         String latency = OpenLoop.runOperations(
-                LOOKUPS_PER_SECOND,
+                lookupRate,
                 seconds,
                 OpenLoop.findProcesses(serverIds),
                 random -> lookUpRows(cache, lane, random));
@@ -172,7 +178,7 @@ public final class FeedMeasurement implements Callable<Integer> {
                         100
                                 * (meters.counter("trimfan.root.fetch.rows").count() - initialReadCount)
                                 / seconds
-                                / LOOKUPS_PER_SECOND
+                                / lookupRate
                                 / CANDIDATE_COUNT,
                         maxStalenessNanos.get() / 1e9,
                         meters.get("trimfan.root.feed.gaps").functionCounter().count() - initialGapCount,
@@ -181,11 +187,11 @@ public final class FeedMeasurement implements Callable<Integer> {
     }
 
     private CompletableFuture<?> lookUpRows(RowCache cache, Scheduler lane, SplittableRandom random) {
-        long[] ids = SyntheticRows.drawZipfIds(random, postCount, CANDIDATE_COUNT);
+        long[] ids = uniform ? random.longs(CANDIDATE_COUNT, 0, postCount).toArray() : SyntheticRows.drawZipfIds(random, postCount, CANDIDATE_COUNT);
         long startNanos = System.nanoTime();
         RequiredGroups groups =
                 new RequiredGroups(List.of(), List.of(SyntheticRows.GROUP), startNanos - MILLISECONDS.toNanos(1000));
-        RowLookup lookup = cache.lookUpRows(CANDIDATE, ids, groups, (_, _) -> false, startNanos);
+        RowLookup lookup = cache.lookUpRows(CANDIDATE, ids, groups, (_, _) -> uniform, startNanos);
         return lookup.getCompletion()
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, FETCH_TIMEOUT_MILLIS, MILLISECONDS)
