@@ -67,8 +67,11 @@ final class ValkeyBackend implements StoreBackend {
         ValkeyRead read = new ValkeyRead(topology, scope, ids);
         CompletableFuture<byte[] @Nullable []> firstAttempt = firstAttempts.submitRead(read::readAll);
         CompletableFuture<Boolean> lateness = detectLateness(firstAttempt);
+        // A second attempt would double the load of a server that is busy, and so keep it late.
+        CompletableFuture<Boolean> stall =
+                lateness.thenApply(late -> late && !read.isOnlyQueued(HEDGE_DELAY.dividedBy(2)));
         return new EncodedFetch(
-                hedgeRead(firstAttempt, lateness, rowHedges, read::repeatUnanswered),
+                hedgeRead(firstAttempt, stall, rowHedges, read::repeatUnanswered),
                 lateness.thenCompose(late -> late && topology.isCluster()
                         ? replicas.fetchFallbackRows(read)
                         : CompletableFuture.completedFuture(List.of())));

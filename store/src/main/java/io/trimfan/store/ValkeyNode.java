@@ -34,6 +34,7 @@ final class ValkeyNode implements AutoCloseable {
     private final ReconnectingConnection replicaConnection;
     private final AtomicReference<@Nullable Checkpoint> checkpoint = new AtomicReference<>();
     private final ReplicationWaiter.LagTimer lagTimer = new ReplicationWaiter.LagTimer();
+    private final ReadWindow readWindow = new ReadWindow();
     private final NodeMonitor monitor;
 
     ValkeyNode(HostAndPort address, ValkeyTopology topology) {
@@ -54,6 +55,11 @@ final class ValkeyNode implements AutoCloseable {
 
     HostAndPort getAddress() {
         return address;
+    }
+
+    /** Returns the window of the connection for {@link Purpose#READ}. */
+    ReadWindow getReadWindow() {
+        return readWindow;
     }
 
     NodeMonitor getMonitor() {

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +138,17 @@ final class ValkeyRead {
                 Purpose.HEDGE);
     }
 
+    /** Whether nothing has failed, and every server that has yet to answer has answered another read recently. */
+    boolean isOnlyQueued(Duration maxSilence) {
+        return !batches.isEmpty()
+                && batches.stream().allMatch(batch -> switch (batch.result.state()) {
+                    case SUCCESS -> true;
+                    case RUNNING ->
+                        requireNonNull(batch.shard).primary().getReadWindow().hasAnsweredWithin(maxSilence);
+                    case FAILED, CANCELLED -> false;
+                });
+    }
+
     List<Batch> getBatches() {
         return batches;
     }
@@ -161,17 +173,17 @@ final class ValkeyRead {
         return StoreFutures.combineAll(batches.stream().map(Batch::result)).thenApply(_ -> rows);
     }
 
-    /** A server that closes its idle connections fails the first attempt and the hedge alike. */
     private CompletableFuture<Void> readShard(ValkeyNode node, List<Integer> indexes, Purpose purpose) {
-        CompletableFuture<Void> result = readPrimary(node, indexes, purpose, false, 0);
-        return purpose == Purpose.READ
-                ? result
-                : result.exceptionallyComposeAsync(
-                        failure -> ValkeyConnection.isConnectionLoss(failure)
-                                ? readPrimary(node, indexes, purpose, false, 0)
-                                : result,
-                        CompletableFuture.delayedExecutor(
-                                RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread));
+        Supplier<CompletableFuture<Void>> read = () -> readPrimary(node, indexes, purpose, false, 0);
+        if (purpose == Purpose.READ) {
+            return node.getReadWindow().submitRead(indexes.size(), read);
+        }
+        // A server that closes its idle connections fails the first attempt and the hedge alike.
+        CompletableFuture<Void> result = read.get();
+        return result.exceptionallyComposeAsync(
+                failure -> ValkeyConnection.isConnectionLoss(failure) ? read.get() : result,
+                CompletableFuture.delayedExecutor(
+                        RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread));
     }
 
     private CompletableFuture<Void> readPrimary(

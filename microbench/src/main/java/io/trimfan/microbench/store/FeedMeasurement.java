@@ -108,9 +108,12 @@ public final class FeedMeasurement implements Callable<Integer> {
                 int seconds = Integer.parseInt(phase.substring(0, phase.indexOf(':')));
                 String action = phase.substring(phase.indexOf(':') + 1);
                 runInBackground(
-                        executor, updateRate,
+                        executor,
+                        updateRate,
                         seconds,
-                        random -> writeRows(writer, uniform ? random.nextLong(postCount) : SyntheticRows.drawZipfId(random, postCount)));
+                        random -> writeRows(
+                                writer,
+                                uniform ? random.nextLong(postCount) : SyntheticRows.drawZipfId(random, postCount)));
                 switch (action) {
                     case "steady" -> {}
                     case "hot-row" -> runInBackground(executor, 100, seconds, _ -> writeRows(writer, 0));
@@ -148,7 +151,9 @@ public final class FeedMeasurement implements Callable<Integer> {
 
     /** A store applies writes in call order, but may acknowledge them in any. */
     private synchronized CompletableFuture<?> writeRows(FeatureStore writer, long... ids) {
-        PendingWrite write = writer.submitRows(CANDIDATE, Arrays.stream(ids).mapToObj(id -> new EntityWrite(id, GROUPS)).toList());
+        PendingWrite write = writer.submitRows(
+                CANDIDATE,
+                Arrays.stream(ids).mapToObj(id -> new EntityWrite(id, GROUPS)).toList());
         long[] oldRevisions = new long[ids.length];
         for (int index = 0; index < ids.length; index++) {
             oldRevisions[index] = revisions[(int) ids[index]];
@@ -168,10 +173,7 @@ public final class FeedMeasurement implements Callable<Integer> {
         hotRevisionCount.set(0);
         writtenRowCount.set(0);
         String latency = OpenLoop.runOperations(
-                lookupRate,
-                seconds,
-                OpenLoop.findProcesses(serverIds),
-                random -> lookUpRows(cache, lane, random));
+                lookupRate, seconds, OpenLoop.findProcesses(serverIds), random -> lookUpRows(cache, lane, random));
         return "%s; read=%.2f%% staleness=%.2f s gaps=%.0f hot revisions=%.1f/s writes=%d/s"
                 .formatted(
                         latency,
@@ -187,7 +189,9 @@ public final class FeedMeasurement implements Callable<Integer> {
     }
 
     private CompletableFuture<?> lookUpRows(RowCache cache, Scheduler lane, SplittableRandom random) {
-        long[] ids = uniform ? random.longs(CANDIDATE_COUNT, 0, postCount).toArray() : SyntheticRows.drawZipfIds(random, postCount, CANDIDATE_COUNT);
+        long[] ids = uniform
+                ? random.longs(CANDIDATE_COUNT, 0, postCount).toArray()
+                : SyntheticRows.drawZipfIds(random, postCount, CANDIDATE_COUNT);
         long startNanos = System.nanoTime();
         RequiredGroups groups =
                 new RequiredGroups(List.of(), List.of(SyntheticRows.GROUP), startNanos - MILLISECONDS.toNanos(1000));
