@@ -45,7 +45,7 @@ final class ScopeCache {
         for (int index = 0; index < ids.length; index++) {
             long id = ids[index];
             CacheEntry entry = entries[index];
-            if (entry == null || entry.isExpired(nowNanos) || lacksValues(id, entry, demand, nowNanos)) {
+            if (entry == null || entry.isExpired(nowNanos) || lacksValues(id, entry, demand)) {
                 lookup.addMiss(index, batch.requestRow(id));
                 continue;
             }
@@ -95,10 +95,11 @@ final class ScopeCache {
         return batch.startFetch();
     }
 
-    private static boolean lacksValues(long id, CacheEntry entry, ValueDemand demand, long nowNanos) {
+    /** The store no longer has the values of a changed row, so a leaf that lacks them could not be given them. */
+    private static boolean lacksValues(long id, CacheEntry entry, ValueDemand demand) {
         Row row = entry.row();
         return row != null
                 && !row.hasValues()
-                && (entry.isOverdue(nowNanos) || demand.needsValues(id, row.getRevision()));
+                && (entry.state() == State.CHANGED || demand.needsValues(id, row.getRevision()));
     }
 }

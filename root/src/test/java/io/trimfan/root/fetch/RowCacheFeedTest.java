@@ -105,6 +105,20 @@ class RowCacheFeedTest {
     }
 
     @Test
+    void changedRowWithoutValuesIsAMiss() {
+        long[] ids = LongStream.range(1, 100).toArray();
+        lookUpRows(1000, ids);
+        Row[] rows = new Row[ids.length];
+        Arrays.fill(rows, TestRows.createRow(7, 256 << 10));
+        fetches.removeLast().result.rows().complete(rows);
+        reportChanges(1100, 2);
+
+        var _ = cache.lookUpRows(
+                Scope.CANDIDATE, new long[] {1, 2}, NO_GROUPS, (_, _) -> false, scheduler.getNanoTime());
+        assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(2L));
+    }
+
+    @Test
     void changeThatRacesWithAFetchIsNotLost() {
         lookUpRows(1000, 1);
         reportChanges(1001, 1);
