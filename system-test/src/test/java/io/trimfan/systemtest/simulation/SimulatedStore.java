@@ -9,22 +9,26 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.root.fetch.RowSource;
+import io.trimfan.store.feed.ChangeListener;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
-/** A feature store with random latency, which remembers every revision for the checker. */
+/** A feature store with random latency and a change feed, which remembers every revision for the checker. */
 final class SimulatedStore implements RowSource {
     static final int ENTITY_COUNT = 24;
 
     record Write(Scope scope, long id, long nanos, Map<String, FeatureValue> values, Row row) {}
 
     private record Key(Scope scope, long id) {}
+
+    private record Subscriber(SimulatedProcess process, ChangeListener listener) {}
 
     boolean available = true;
     /** Whether every fetch hangs. An unavailable store fails half of them at once. */
@@ -37,6 +41,7 @@ final class SimulatedStore implements RowSource {
     private final RandomGenerator random;
     private final RandomValues values;
     private CompletableFuture<Row[]> stalledFetch = new CompletableFuture<>();
+    private final List<Subscriber> subscribers = new ArrayList<>();
     private final List<Write> writes = new ArrayList<>();
     private final Map<Key, Write> latestWrites = new HashMap<>();
 
@@ -50,6 +55,25 @@ final class SimulatedStore implements RowSource {
         available = true;
         stalledFetch.completeExceptionally(new IOException("the connection was reset"));
         stalledFetch = new CompletableFuture<>();
+    }
+
+    /** The feed proves nothing while the store is down. {@link SimulatedShards} has a feed with faults of its own. */
+    void subscribe(SimulatedProcess process, ChangeListener listener) {
+        subscribers.add(new Subscriber(process, listener));
+        scheduleProof(process, listener);
+    }
+
+    private void scheduleProof(SimulatedProcess process, ChangeListener listener) {
+        long fromNanos = process.getNanoTime();
+        events.scheduleAfterMillis(500, () -> {
+            long toNanos = process.getNanoTime();
+            BitSet slots = new BitSet();
+            slots.set(0, available && !stalled ? ChangeListener.SLOT_COUNT : 0);
+            process.execute(() -> listener.onProof(slots, fromNanos, toNanos));
+            if (!process.crashed) {
+                scheduleProof(process, listener);
+            }
+        });
     }
 
     void backfillGroup(FeatureGroup group) {
@@ -71,6 +95,8 @@ final class SimulatedStore implements RowSource {
         Write write = new Write(key.scope, id, events.getNanoTime(), merged, Row.of(writes.size() + 1, groups));
         writes.add(write);
         latestWrites.put(key, write);
+        subscribers.forEach(subscriber ->
+                subscriber.process.execute(() -> subscriber.listener.onChanges(key.scope, new long[] {id})));
     }
 
     Write getWrite(long revision) {
