@@ -8,6 +8,8 @@ tests:
         values: 0+1000x10
       - series: trimfan_root_refused_requests_total{instance="r0"}
         values: 0+0x10
+      - series: trimfan_root_feed_proven_ratio{instance="r0"}
+        values: 0.999+0x10
       - series: trimfan_api_late_responses_total{instance="r0"}
         values: 0+0x10
       - series: trimfan_api_partial_responses_total{instance="r0"}
@@ -64,6 +66,8 @@ tests:
         values: 1+0x10
       - series: trimfan_root_store_shards{instance="r0",state="regressed"}
         values: 1+0x10
+      - series: trimfan_root_feed_proven_ratio{instance="r0"}
+        values: 0.94+0x10
       - series: trimfan_registry_serving{instance="registry-1"}
         values: 0+0x10
       - series: trimfan_leaf_protocol_errors_total{instance="p0-0"}
@@ -80,4 +84,4 @@ tests:
       - expr: count(group by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
         exp_samples:
-          - {labels: '{}', value: 11}
+          - {labels: '{}', value: 12}

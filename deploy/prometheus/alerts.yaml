@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: A shard of the feature store lacks acknowledged writes, and is neither read nor written.
 
+      - alert: TrimfanChangeFeedUnproven
+        expr: min(avg_over_time(trimfan_root_feed_proven_ratio[2m])) < 0.99
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A root cannot prove that it learns of every feature change, so its cached rows expire.
+
       - alert: TrimfanOverload
         expr: sum(rate(trimfan_root_refused_requests_total[2m])) / sum(rate(trimfan_root_responses_total[2m])) > 0.001
         for: 2m
