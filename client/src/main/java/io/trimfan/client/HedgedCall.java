@@ -95,10 +95,7 @@ final class HedgedCall<Q, R> {
         Attempt attempt = new Attempt(connection);
         attempts.add(attempt);
         context.run(() -> attempt.openCall = connection.startCall(
-                call,
-                headers,
-                timeout,
-                (status, response) -> serializer.execute(() -> finishAttempt(attempt, status, response))));
+                call, headers, timeout, outcome -> serializer.execute(() -> finishAttempt(attempt, outcome))));
     }
 
     private void scheduleHedge() {
@@ -126,15 +123,17 @@ final class HedgedCall<Q, R> {
         }
     }
 
-    private void finishAttempt(Attempt attempt, Status status, @Nullable R response) {
+    private void finishAttempt(Attempt attempt, RootConnection.Outcome<R> outcome) {
         attempt.openCall = null;
         if (result.isDone()) {
             return;
         }
         Root root = attempt.connection.getRoot();
+        Status status = outcome.status();
+        R response = outcome.response();
         if (status.isOk() && response != null) {
             Duration delay = Duration.ofNanos(attempt == attempts.getFirst() ? 0 : attempt.startNanos - startNanos);
-            Reply<R> reply = new Reply<>(response, root.getAddress(), delay);
+            Reply<R> reply = new Reply<>(response, outcome.headers(), root.getAddress(), delay);
             if (!call.degradedTest().test(response)) {
                 acceptReply(attempt, reply);
                 return;

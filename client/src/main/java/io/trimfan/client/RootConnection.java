@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +83,13 @@ final class RootConnection {
         return openCallCount.get();
     }
 
-    /** Starts a call. {@code listener} gets its status once, with the response if there was one. */
+    /** The end of a call. {@code response} is null if the root sent none. */
+    record Outcome<R>(
+            Status status, Metadata headers, @Nullable R response) {}
+
+    /** Starts a call, and calls {@code listener} once.  */
     <Q, R> ClientCall<Q, R> startCall(
-            Call<Q, R> call, Metadata headers, Deadline deadline, BiConsumer<Status, @Nullable R> listener) {
+            Call<Q, R> call, Metadata headers, Deadline deadline, Consumer<Outcome<R>> listener) {
         ClientCall<Q, R> attempt = channel.newCall(call.method(), CallOptions.DEFAULT.withDeadline(deadline));
         // gRPC takes ownership of the headers.
         Metadata copy = new Metadata();
@@ -94,7 +97,13 @@ final class RootConnection {
         openCallCount.incrementAndGet();
         attempt.start(
                 new ClientCall.Listener<>() {
+                    private Metadata responseHeaders = new Metadata();
                     private @Nullable R response;
+
+                    @Override
+                    public void onHeaders(Metadata received) {
+                        responseHeaders = received;
+                    }
 
                     @Override
                     public void onMessage(R message) {
@@ -109,7 +118,7 @@ final class RootConnection {
                         } else if (status.getCode() == Status.Code.UNAVAILABLE) {
                             eject();
                         }
-                        listener.accept(status, response);
+                        listener.accept(new Outcome<>(status, responseHeaders, response));
                     }
                 },
                 copy);

@@ -8,6 +8,7 @@ import io.trimfan.api.v1.PartitionResult;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.UnscoredCandidate;
 import io.trimfan.bench.check.RowIndex.RowVersion;
+import io.trimfan.bench.driver.Cause;
 import io.trimfan.bench.driver.Exchange;
 import io.trimfan.bench.driver.ResponseDigest.ScoreChecksum;
 import io.trimfan.bench.generator.GeneratedRequest;
@@ -67,6 +68,13 @@ final class ResponseCheck {
         };
         if (!kind.hasResponse()) {
             tally.failureStatuses().put(exchange.status().name(), 1L);
+        }
+        if (kind != Outcome.Kind.COMPLETE && exchange.scheduledAt() >= 0) {
+            Cause cause = Attribution.findCause(kind, exchange, response);
+            tally.causes().put(cause.toString(), 1L);
+            if (cause == Cause.LEAF) {
+                tally.slowLeaves().put(exchange.stages().slowestLeaf(), 1L);
+            }
         }
         tally.outcomes()
                 .add(new Outcome(

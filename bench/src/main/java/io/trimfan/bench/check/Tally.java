@@ -1,5 +1,6 @@
 package io.trimfan.bench.check;
 
+import io.trimfan.bench.driver.Cause;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.TreeMap;
  * thread-safe.
  *
  * @param examples a description of one violation of each kind
+ * @param causes the requests after the warm-up that were not complete, by {@link Cause}
+ * @param slowLeaves those whose cause is a leaf, by that leaf or its partition
  * @param clientCounters the client library's hedges and retries
  * @param requiredBytesByPartition the required bytes of the requests that each partition answered
  * @param scoreCountByLeaf the scores that responses attributed to each leaf
@@ -23,6 +26,8 @@ public record Tally(
         Map<String, Long> failureStatuses,
         Map<String, Long> missingReasons,
         Map<String, Long> unscoredReasons,
+        Map<String, Long> causes,
+        Map<String, Long> slowLeaves,
         Map<String, Long> clientCounters,
         Map<String, Long> requiredBytesByPartition,
         Map<String, Long> scoreCountByLeaf,
@@ -31,6 +36,8 @@ public record Tally(
     public static Tally createEmpty() {
         return new Tally(
                 new ArrayList<>(),
+                new TreeMap<>(),
+                new TreeMap<>(),
                 new TreeMap<>(),
                 new TreeMap<>(),
                 new TreeMap<>(),
@@ -49,6 +56,8 @@ public record Tally(
         addCounts(failureStatuses, other.failureStatuses);
         addCounts(missingReasons, other.missingReasons);
         addCounts(unscoredReasons, other.unscoredReasons);
+        addCounts(causes, other.causes);
+        addCounts(slowLeaves, other.slowLeaves);
         addCounts(clientCounters, other.clientCounters);
         addCounts(requiredBytesByPartition, other.requiredBytesByPartition);
         addCounts(scoreCountByLeaf, other.scoreCountByLeaf);

@@ -20,7 +20,8 @@ public record Exchange(
         double sendDelay,
         double latency,
         Status.Code status,
-        ResponseDigest digest) {
+        ResponseDigest digest,
+        StageTimes stages) {
     void writeTo(CodedOutputStream output) throws IOException {
         output.writeFixed64NoTag(requestNumber);
         output.writeDoubleNoTag(scheduledAt);
@@ -34,6 +35,7 @@ public record Exchange(
         }
         output.writeBytesNoTag(digest.strippedResponse());
         output.writeBoolNoTag(digest.complete());
+        stages.writeTo(output);
     }
 
     static Exchange readFrom(CodedInputStream input) throws IOException {
@@ -47,6 +49,6 @@ public record Exchange(
             checksums.add(new ResponseDigest.ScoreChecksum(input.readUInt32(), input.readFixed32()));
         }
         ResponseDigest digest = new ResponseDigest(input.readBytes(), checksums, input.readBool());
-        return new Exchange(requestNumber, scheduledAt, sendDelay, latency, status, digest);
+        return new Exchange(requestNumber, scheduledAt, sendDelay, latency, status, digest, StageTimes.readFrom(input));
     }
 }

@@ -36,7 +36,6 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** Sends a plan's requests to the roots and logs every outcome. The calling thread only keeps the schedule. */
@@ -60,6 +59,7 @@ final class LoadDriver implements AutoCloseable {
     private final List<String> roots;
     private final EventLoopGroup eventLoops;
     private final ScoringClient client;
+    private final StageMeter stageMeter = new StageMeter();
     private final ExchangeLog log;
     private final Semaphore endedCalls = new Semaphore(0);
     private final AtomicLong incompleteCount = new AtomicLong();
@@ -159,30 +159,50 @@ final class LoadDriver implements AutoCloseable {
 
     private void startCall(Executor eventLoop, long number, double origin, double scheduledAt) {
         double sendDelay = BenchClock.getSeconds() - origin - scheduledAt;
-        BiConsumer<Status.Code, ResponseDigest> listener = (status, digest) -> {
-            double latency = BenchClock.getSeconds() - origin - scheduledAt;
-            log.addExchange(new Exchange(number, scheduledAt, sendDelay, latency, status, digest));
-            boolean isLate = latency * 1000 > plan.workload().traffic().deadlineMillis();
-            if (scheduledAt >= 0 && (status != Status.Code.OK || isLate || digest.isDegraded())) {
-                incompleteCount.incrementAndGet();
-            }
-            endedCalls.release();
-        };
         // The driver is starved of CPU. The request already counts as late, and sending it would prolong the backlog.
         if (sendDelay * 1000 > plan.workload().traffic().deadlineMillis()) {
-            listener.accept(Status.Code.CANCELLED, ResponseDigest.EMPTY);
+            logExchange(new Exchange(
+                    number,
+                    scheduledAt,
+                    sendDelay,
+                    sendDelay,
+                    Status.Code.CANCELLED,
+                    ResponseDigest.EMPTY,
+                    StageTimes.UNKNOWN));
             return;
         }
         GeneratedRequest request = generator.generateRequest(number, generator.getPopularityEpoch(scheduledAt));
         byte[] body = requireNonNull(encoderByEventLoop.get(eventLoop)).encodeRequest(request);
+        double sentAt = BenchClock.getSeconds();
         var _ = client.send(new Call<>(METHOD, body, new Metadata(), deadline, timeout, ResponseDigest::isDegraded))
                 .whenComplete((reply, failure) -> {
-                    if (failure == null) {
-                        listener.accept(Status.Code.OK, reply.response());
-                    } else {
-                        listener.accept(Status.fromThrowable(failure).getCode(), ResponseDigest.EMPTY);
-                    }
+                    double now = BenchClock.getSeconds();
+                    boolean isAnswered = failure == null;
+                    logExchange(new Exchange(
+                            number,
+                            scheduledAt,
+                            sendDelay,
+                            now - origin - scheduledAt,
+                            isAnswered
+                                    ? Status.Code.OK
+                                    : Status.fromThrowable(failure).getCode(),
+                            isAnswered ? reply.response() : ResponseDigest.EMPTY,
+                            isAnswered
+                                    ? stageMeter.measureStages(reply, origin + scheduledAt, sentAt, now)
+                                    : StageTimes.UNKNOWN));
                 });
+    }
+
+    private void logExchange(Exchange exchange) {
+        log.addExchange(exchange);
+        boolean isLate = exchange.latency() * 1000 > plan.workload().traffic().deadlineMillis();
+        if (exchange.scheduledAt() >= 0
+                && (exchange.status() != Status.Code.OK
+                        || isLate
+                        || exchange.digest().isDegraded())) {
+            incompleteCount.incrementAndGet();
+        }
+        endedCalls.release();
     }
 
     void waitForResponses() {

@@ -43,6 +43,8 @@ public record Report(
         @Nullable Double oneExchangeFraction,
         @Nullable Double storeRowsPerCandidate,
         Map<String, Double> cpuMsPerRequest,
+        Map<String, Long> incompleteCauses,
+        Map<String, Long> slowLeaves,
         Map<String, Long> failureStatuses,
         Map<String, Long> missingReasons,
         Map<String, Long> unscoredReasons,

@@ -1,11 +1,14 @@
 package io.trimfan.bench.report;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.trimfan.bench.check.Outcome;
 import io.trimfan.bench.check.Outcome.Kind;
 import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.check.Violation;
+import io.trimfan.bench.driver.Cause;
 import io.trimfan.bench.history.Interval;
 import io.trimfan.bench.history.RolloutStep;
 import io.trimfan.bench.history.Trial;
@@ -91,6 +94,10 @@ public final class ReportBuilder {
                 RootFigures.computeOneExchangeFraction(rootCounters),
                 computeStoreRowsPerCandidate(rootCounters),
                 computeCpuMillis(),
+                Maps.toMap(
+                        Lists.transform(List.of(Cause.values()), Cause::toString),
+                        cause -> tally.causes().getOrDefault(cause, 0L)),
+                tally.slowLeaves(),
                 tally.failureStatuses(),
                 tally.missingReasons(),
                 tally.unscoredReasons(),

@@ -4,12 +4,16 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.FormatMethod;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The few lines of a report that a terminal shows. The violations are left to the caller, as errors. */
 public final class ReportSummary {
+    private static final int MAX_LISTED_LEAVES = 5;
+
     private ReportSummary() {}
 
     public static String formatReport(Report report) {
@@ -94,12 +98,39 @@ public final class ReportSummary {
                     "missing",
                     Joiner.on(", ").withKeyValueSeparator(' ').join(report.missingReasons()) + " (with the warm-up)");
         }
+        lines.putAll(describeCauses(report));
         if (report.rollbackSecondsMax() > 0) {
             lines.put("rollback", formatText("%.2f s at most", report.rollbackSecondsMax()));
         }
         lines.putAll(ResourceTrend.describeTrends(
                 report.resources(), report.timeline().size()));
         return lines;
+    }
+
+    /** Returns one row of the table per cause that occurred, the most frequent first. */
+    private static Map<String, String> describeCauses(Report report) {
+        Map<String, String> rows = new LinkedHashMap<>();
+        sortByCount(report.incompleteCauses())
+                .forEach(cause -> rows.put(
+                        "cause " + (rows.size() + 1),
+                        formatText(
+                                "%-16s %,8d %8.3f%%",
+                                cause.getKey(), cause.getValue(), 100.0 * cause.getValue() / report.requestCount())));
+        if (!report.slowLeaves().isEmpty()) {
+            rows.put(
+                    "slow leaves",
+                    sortByCount(report.slowLeaves())
+                            .limit(MAX_LISTED_LEAVES)
+                            .map(leaf -> leaf.getKey() + " " + leaf.getValue())
+                            .collect(joining(", ")));
+        }
+        return rows;
+    }
+
+    private static Stream<Map.Entry<String, Long>> sortByCount(Map<String, Long> counts) {
+        return counts.entrySet().stream()
+                .filter(count -> count.getValue() > 0)
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()));
     }
 
     private static String formatBytes(long byteCount) {

@@ -11,6 +11,7 @@ import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.bench.TestWorkloads;
 import io.trimfan.bench.driver.Exchange;
 import io.trimfan.bench.driver.ResponseDigest;
+import io.trimfan.bench.driver.StageTimes;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedFeature;
 import io.trimfan.bench.generator.GeneratedRequest;
@@ -210,8 +211,14 @@ class CheckerTest {
 
     private Tally checkResponse(ScoreResponse.Builder response) throws IOException {
         byte[] bytes = response.build().toByteArray();
-        return checker.checkExchange(
-                new Exchange(requestNumber, time, 0, 0.01, Status.Code.OK, ResponseDigest.parse(bytes, bytes.length)));
+        return checker.checkExchange(new Exchange(
+                requestNumber,
+                time,
+                0,
+                0.01,
+                Status.Code.OK,
+                ResponseDigest.parse(bytes, bytes.length),
+                StageTimes.UNKNOWN));
     }
 
     private GeneratedRequest getRequest() {

@@ -34,6 +34,17 @@ class ReportBuilderTest {
     private final TrialFixture trial = new TrialFixture(WORKLOAD);
 
     @Test
+    void causesAreListedByFrequency() {
+        trial.tally.causes().putAll(Map.of("fetch", 5L, "leaf", 20L));
+        trial.tally.slowLeaves().putAll(Map.of("p0-0", 2L, "p0-1", 18L));
+        Report report = trial.buildReport();
+        assertThat(report.incompleteCauses()).containsEntry("leaf", 20L).containsEntry("unexplained", 0L);
+        assertThat(ReportSummary.formatReport(report))
+                .containsPattern(
+                        "cause 1 +leaf +20 +0.200%\\Rcause 2 +fetch +5 +0.050%\\Rslow leaves +p0-1 18, p0-0 2");
+    }
+
+    @Test
     void figuresOfAbsentCountersAreLeftOut() {
         assertThat(Json.MAPPER.valueToTree(trial.buildReport()).fieldNames())
                 .toIterable()
