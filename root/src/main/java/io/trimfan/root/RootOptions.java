@@ -4,6 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.node.NodeOptions;
 import io.trimfan.root.engine.RowReuse;
+import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param featureStore the store's URI
  * @param congestionControl the TCP algorithm of leaf connections, or null for the system's default
+ * @param otlpEndpoint where spans are sent, or null for no tracing
  */
 public record RootOptions(
         NodeOptions node,
@@ -18,7 +20,8 @@ public record RootOptions(
         int cacheMegabytes,
         boolean trimming,
         RowReuse rowReuse,
-        @Nullable String congestionControl) {
+        @Nullable String congestionControl,
+        @Nullable URI otlpEndpoint) {
     public RootOptions {
         long heapMegabytes = Runtime.getRuntime().maxMemory() >> 20;
         if (cacheMegabytes < 0 || cacheMegabytes > heapMegabytes * 3 / 4) {

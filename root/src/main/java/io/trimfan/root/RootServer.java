@@ -13,6 +13,7 @@ import io.trimfan.root.api.ApiServer;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.LaneRuntime;
 import io.trimfan.root.engine.ScoringEngine;
+import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.root.warmup.RootWarmUp;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.ShardState;
@@ -20,6 +21,7 @@ import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.NettyConnector;
 import io.trimfan.transport.netty.SenderPool;
 import io.trimfan.transport.netty.ZeroCopyConnector;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -42,10 +44,13 @@ public final class RootServer implements AutoCloseable {
     private final SenderPool senders;
     private final EngineSettings settings;
     private final ScoringEngine engine;
+    private final @Nullable TraceExporter traces;
     private volatile @Nullable ApiServer apiServer;
 
     public RootServer(RootOptions options) {
         node = options.node();
+        URI otlpEndpoint = options.otlpEndpoint();
+        traces = otlpEndpoint == null ? null : TraceExporter.createOtlp(otlpEndpoint, node.id());
         TlsFiles tls = node.credentials().getTls();
         SslContext sslContext = tls == null ? null : tls.createClientContext();
         store = FeatureStore.open(options.featureStore());
@@ -96,7 +101,8 @@ public final class RootServer implements AutoCloseable {
         }
         // Promotes the long-lived objects now, instead of in a long first pause under traffic.
         System.gc();
-        ApiServer server = ApiServer.start(node.bindAddress(), node.credentials(), engine, store, meterRegistry);
+        ApiServer server =
+                ApiServer.start(node.bindAddress(), node.credentials(), engine, store, meterRegistry, traces);
         apiServer = server;
         HostAndPort address = node.resolveAdvertisedAddress(server.getPort());
         registry.registerRoot(new RootRecord(node.id(), address.toString()));
@@ -114,5 +120,8 @@ public final class RootServer implements AutoCloseable {
         lanes.close();
         senders.close();
         store.close();
+        if (traces != null) {
+            traces.close();
+        }
     }
 }

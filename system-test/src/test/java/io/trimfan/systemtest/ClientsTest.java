@@ -2,6 +2,7 @@ package io.trimfan.systemtest;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -141,6 +143,22 @@ class ClientsTest {
                     .parseJson();
             assertThat(offline.get("scores")).isEqualTo(result.get("scores"));
         });
+    }
+
+    @Test
+    void serverTimingAddsUpAndNamesALeaf() {
+        String header = cluster.sendPost("r0", "/v1/score", Role.SCORE, REQUEST.replace("\"debug\":true,", ""))
+                .headers()
+                .firstValue("server-timing")
+                .orElseThrow();
+        double[] millis = Pattern.compile("dur=([\\d.]+)")
+                .matcher(header)
+                .results()
+                .mapToDouble(match -> Double.parseDouble(match.group(1)))
+                .toArray();
+        assertThat(millis).hasSize(7);
+        assertThat(Arrays.stream(millis, 0, 6).sum()).as(header).isCloseTo(millis[6], within(0.01));
+        assertThat(header).containsPattern("leaf;dur=[\\d.]+;desc=\"p[0-2]-0\"");
     }
 
     @Test

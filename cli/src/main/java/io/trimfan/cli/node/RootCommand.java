@@ -4,7 +4,9 @@ import io.trimfan.cli.node.NodeFlags.Switch;
 import io.trimfan.root.RootOptions;
 import io.trimfan.root.RootServer;
 import io.trimfan.root.engine.RowReuse;
+import java.net.URI;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +45,12 @@ public final class RootCommand implements Callable<Integer> {
             description = "The TCP algorithm of leaf connections on Linux, or 'system'. Default: reno.")
     private String congestionControl = "reno";
 
+    @Option(
+            names = "--otlp-endpoint",
+            paramLabel = "URL",
+            description = "Export OpenTelemetry spans to URL, such as http://HOST:4318/v1/traces. Default: none.")
+    private @Nullable URI otlpEndpoint;
+
     @Override
     public Integer call() throws InterruptedException {
         RootServer server = new RootServer(new RootOptions(
@@ -51,7 +59,8 @@ public final class RootCommand implements Callable<Integer> {
                 cacheMegabytes,
                 trimming == Switch.ON,
                 rowReuse,
-                congestionControl.equals("system") ? null : congestionControl));
+                congestionControl.equals("system") ? null : congestionControl,
+                otlpEndpoint));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.start();
         Thread.currentThread().join();

@@ -94,7 +94,12 @@ public final class ClientApiBenchmark {
             throw new UnsupportedOperationException(method.getName());
         });
         return ApiServer.start(
-                        HostAndPort.fromParts(HOST, 0), credentials, service, unusedStore, Metrics.createRegistry())
+                        HostAndPort.fromParts(HOST, 0),
+                        credentials,
+                        service,
+                        unusedStore,
+                        Metrics.createRegistry(),
+                        null)
                 .getPort();
     }
 

@@ -17,6 +17,7 @@ import io.trimfan.root.scoring.RootStatus;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.scoring.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -82,7 +83,8 @@ final class ConstantScoringService implements ScoringService {
                 partitions,
                 List.of(),
                 new FeatureSnapshot(
-                        FetchedRows.of(1, rows[0]), FetchedRows.of(ids, rows), query.features(), ColdStartRows.NONE));
+                        FetchedRows.of(1, rows[0]), FetchedRows.of(ids, rows), query.features(), ColdStartRows.NONE),
+                Timeline.ofInstant(System.nanoTime(), partitions.size()));
     }
 
     @Override

@@ -11,11 +11,13 @@ import io.trimfan.node.Role;
 import io.trimfan.root.admission.MemoryBudget;
 import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.store.FeatureStore;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** A root's client port, which serves gRPC, HTTP/JSON, health, metrics and the status page. */
 public final class ApiServer implements AutoCloseable {
@@ -33,12 +35,13 @@ public final class ApiServer implements AutoCloseable {
             Credentials credentials,
             ScoringService service,
             FeatureStore store,
-            PrometheusMeterRegistry registry) {
+            PrometheusMeterRegistry registry,
+            @Nullable TraceExporter traces) {
         credentials.checkBindAddress(address.getHost());
         Authorizer authorizer = new Authorizer(credentials);
         FeatureWriteHandler writeHandler = new FeatureWriteHandler(service, store);
         List<ApiMethod> methods = List.of(
-                createScoreMethod(new ScoreHandler(service, service::isReady, registry)),
+                createScoreMethod(new ScoreHandler(service, service::isReady, registry, traces)),
                 new ApiMethod(
                         FeaturesGrpc.getWriteFeaturesMethod(),
                         "/v1/features/write",

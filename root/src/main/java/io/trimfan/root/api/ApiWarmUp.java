@@ -79,7 +79,7 @@ public final class ApiWarmUp {
         Credentials credentials = Credentials.generate(null);
         MeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         AtomicBoolean accepting = new AtomicBoolean();
-        ApiMethod method = ApiServer.createScoreMethod(new ScoreHandler(service, accepting::get, registry));
+        ApiMethod method = ApiServer.createScoreMethod(new ScoreHandler(service, accepting::get, registry, null));
         try (ClientPort port = new ClientPort(
                 HostAndPort.fromParts("127.0.0.1", 0),
                 null,

@@ -1,33 +1,44 @@
 package io.trimfan.root.api;
 
 import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.AsciiString;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.trace.RequestTiming;
+import io.trimfan.root.trace.TraceExporter;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The Score method. */
 final class ScoreHandler {
     private static final ApiError OVERLOADED =
             ApiError.of(Code.RESOURCE_EXHAUSTED, "the root is overloaded; retry later");
 
+    private static final AsciiString SERVER_TIMING = HttpHeaderNames.of("server-timing");
+
     private final ScoringService service;
     private final BooleanSupplier readiness;
+    private final @Nullable TraceExporter traces;
     private final FeatureResolver resolver;
     private final Semaphore debugPermits = new Semaphore(ApiLimits.MAX_CONCURRENT_DEBUG_CALLS);
     private final Counter partialResponses;
     private final Counter lateResponses;
 
-    ScoreHandler(ScoringService service, BooleanSupplier readiness, MeterRegistry registry) {
+    ScoreHandler(
+            ScoringService service, BooleanSupplier readiness, MeterRegistry registry, @Nullable TraceExporter traces) {
+        this.traces = traces;
         this.service = service;
         this.readiness = readiness;
         resolver = new FeatureResolver(service);
@@ -51,30 +62,43 @@ final class ScoreHandler {
 
     private CompletableFuture<HttpData> scoreRequest(
             ServiceRequestContext context, ApiCodec codec, byte[] body, Permit permit) {
+        long bodyNanos = System.nanoTime();
         ScoreArguments arguments = codec.decodeScoreRequest(body, resolver);
         ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()));
         if (arguments.debug()) {
             return scoreWithInputs(context, codec, query, permit);
         }
-        long deadlineNanos = permit.getAdmissionNanos() + query.timeout().toNanos();
+
         // Encoding on the connection's event loop frees the lane, and leaves the bytes in the cache of the core that
         // sends them.
         return service.score(query, permit)
                 .thenApplyAsync(
                         result -> {
                             HttpData response = codec.encodeScoreResponse(result, List.of(), context.alloc());
-                            recordOutcome(result, deadlineNanos);
+                            RequestTiming timing = new RequestTiming(
+                                    permit.getAdmissionNanos(),
+                                    bodyNanos,
+                                    result.timeline(),
+                                    System.nanoTime(),
+                                    Instant.now());
+                            recordOutcome(context, query, result, timing);
                             return response;
                         },
                         context.eventLoop().withoutContext());
     }
 
-    private void recordOutcome(ScoreResult result, long deadlineNanos) {
+    private void recordOutcome(
+            ServiceRequestContext context, ScoreQuery query, ScoreResult result, RequestTiming timing) {
+        boolean late = timing.endNanos() - timing.startNanos() > query.timeout().toNanos();
         if (!result.missingPartitions().isEmpty()) {
             partialResponses.increment();
         }
-        if (System.nanoTime() - deadlineNanos > 0) {
+        if (late) {
             lateResponses.increment();
+        }
+        context.setAdditionalResponseHeader(SERVER_TIMING, timing.formatHeader(result));
+        if (traces != null) {
+            traces.recordRequest(context.request().headers(), result, timing, late);
         }
     }
 

@@ -3,6 +3,7 @@ package io.trimfan.root.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.ImmutableLongArray;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.root.metrics.AttemptKind;
@@ -11,6 +12,7 @@ import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.root.scoring.Timeline;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -194,17 +196,25 @@ final class FanOut implements PartitionCall.Listener {
         }
         stop();
         List<PartitionResult> results = new ArrayList<>(calls.size());
+        ImmutableLongArray.Builder answerNanos = ImmutableLongArray.builder(calls.size());
         List<MissingPartition> missingPartitions = new ArrayList<>();
         for (PartitionCall call : calls) {
             PartitionResult result = call.getResult();
             if (result != null) {
                 results.add(result);
+                answerNanos.add(call.getAnswerNanos());
             } else {
                 missingPartitions.add(call.toMissingPartition());
             }
         }
+        Timeline timeline =
+                new Timeline(input.fetchNanos(), startNanos, lastSendNanos, getNanoTime(), answerNanos.build());
         listener.onResult(new ScoreResult(
-                HexFormat.of().toHexDigits(input.requestId()), results, missingPartitions, payloads.getSnapshot()));
+                HexFormat.of().toHexDigits(input.requestId()),
+                results,
+                missingPartitions,
+                payloads.getSnapshot(),
+                timeline));
     }
 
     private void stop() {

@@ -8,4 +8,10 @@ import io.trimfan.root.fetch.RequiredGroups;
  * @param groups the groups that the snapshot's rows were checked for
  * @param replicaSeed the random part of the choice of replicas, which is the same for all partitions
  */
-record FanOutInput(long requestId, RequiredGroups groups, long timeoutNanos, long responseDueNanos, long replicaSeed) {}
+record FanOutInput(
+        long requestId,
+        RequiredGroups groups,
+        long fetchNanos,
+        long timeoutNanos,
+        long responseDueNanos,
+        long replicaSeed) {}

@@ -41,6 +41,7 @@ final class PartitionCall implements Attempt.Listener {
     private final Listener listener;
     private final List<Attempt> attempts = new ArrayList<>(2);
     private @Nullable PartitionResult result;
+    private long answerNanos;
     private @Nullable Reason failureReason;
     private int resendCount;
     private boolean done;
@@ -55,6 +56,10 @@ final class PartitionCall implements Attempt.Listener {
     @Nullable
     PartitionResult getResult() {
         return result;
+    }
+
+    long getAnswerNanos() {
+        return answerNanos;
     }
 
     MissingPartition toMissingPartition() {
@@ -120,6 +125,7 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         FrameSender.SentFrame frame = attempt.getLatestFrame();
+        answerNanos = context.scheduler().getNanoTime();
         result = frame.content()
                 .createResult(target.partition(), attempt.getConnection().getLeafId(), reply, modelSignature);
         context.engine()

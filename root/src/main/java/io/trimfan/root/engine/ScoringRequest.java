@@ -32,6 +32,7 @@ final class ScoringRequest implements FanOut.Listener {
     private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
     private List<PartitionTarget> targets = List.of();
     private long requestId;
+    private long fetchNanos;
     private boolean fetchFailed;
     private int restartCount;
 
@@ -63,6 +64,7 @@ final class ScoringRequest implements FanOut.Listener {
         context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
         permit.recordLaneWait(getNanoTime() - submitNanos);
         requestId = lane.random().nextLong();
+        fetchNanos = getNanoTime();
         fetchSnapshot();
     }
 
@@ -103,7 +105,12 @@ final class ScoringRequest implements FanOut.Listener {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
         FanOutInput input = new FanOutInput(
-                requestId, groups, timeoutNanos, responseDueNanos, lane.random().nextLong());
+                requestId,
+                groups,
+                fetchNanos,
+                timeoutNanos,
+                responseDueNanos,
+                lane.random().nextLong());
         new FanOut(context, lane, input, snapshot, this).start(targets);
     }
 

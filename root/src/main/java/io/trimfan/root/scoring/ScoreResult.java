@@ -14,7 +14,8 @@ public record ScoreResult(
         String requestId,
         List<PartitionResult> results,
         List<MissingPartition> missingPartitions,
-        FeatureSnapshot snapshot) {
+        FeatureSnapshot snapshot,
+        Timeline timeline) {
     public boolean isComplete() {
         return missingPartitions.isEmpty()
                 && results.stream().allMatch(result -> result.unscored().isEmpty());

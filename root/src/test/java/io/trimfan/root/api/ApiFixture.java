@@ -16,6 +16,7 @@ import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.Json;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
+import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.store.FeatureStore;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,6 +24,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** A real server on a loopback port, in front of a fake scoring service, with stock gRPC and HTTP clients. */
 final class ApiFixture implements AutoCloseable {
@@ -39,9 +41,13 @@ final class ApiFixture implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     ApiFixture(Path directory, Credentials credentials) {
+        this(directory, credentials, null);
+    }
+
+    ApiFixture(Path directory, Credentials credentials, @Nullable TraceExporter traces) {
         store = FeatureStore.open("sqlite:" + directory.resolve("features.db"));
         server = ApiServer.start(
-                HostAndPort.fromParts("127.0.0.1", 0), credentials, service, store, Metrics.createRegistry());
+                HostAndPort.fromParts("127.0.0.1", 0), credentials, service, store, Metrics.createRegistry(), traces);
         channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort())
                 .usePlaintext()
                 .flowControlWindow(1 << 16)

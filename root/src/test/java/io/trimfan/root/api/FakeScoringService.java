@@ -22,6 +22,7 @@ import io.trimfan.root.scoring.RootStatus;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.scoring.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +86,8 @@ final class FakeScoringService implements ScoringService {
                         FetchedRows.of(query.userId(), null),
                         FetchedRows.of(ids, rows),
                         query.features(),
-                        ColdStartRows.of(CATALOG)));
+                        ColdStartRows.of(CATALOG)),
+                Timeline.ofInstant(System.nanoTime(), 1));
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.root.scoring.Timeline;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -113,7 +114,8 @@ class SlowClientTest extends AbstractApiTest {
                 Collections.nCopies(
                         RESPONSE_SCORE_COUNT / candidateCount, result.results().getFirst()),
                 List.of(),
-                result.snapshot());
+                result.snapshot(),
+                Timeline.ofInstant(System.nanoTime(), RESPONSE_SCORE_COUNT / candidateCount));
         api.service.responder = _ -> CompletableFuture.completedFuture(largeResult);
     }
 
