@@ -32,6 +32,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['partition']"}}
           ports:
             - {name: http, containerPort: 7101}
+          # The row cache takes a quarter of the limit. 4Gi holds 3 million rows of the main job; give 10 million 16Gi.
           resources:
             requests: {cpu: 2, memory: 4Gi}
             limits: {memory: 4Gi}
