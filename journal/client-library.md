@@ -34,3 +34,7 @@ So each connection is a stock channel, which connects, does TLS and handles `GOA
   close to zero, and a test never ended. The latency ratio between two roots now counts up to 8.
 - In a run on a starved machine, 6,086 refusals used up the budget, and 5,258 further attempts were denied, also while a root was
   paused. The last 16 attempts are now reserved for requests that no root has answered.
+- The first service config for Python had a retry policy. With grpcio 1.78.1, two roots and ten pauses of 2 s, 20 of 2,676 calls never
+  ended, long after their 120 ms deadline. When a stalled connection was reset instead, 22 of 2,237 did not. Without the retry policy
+  none hung; removing health checks or outlier detection changed nothing. This matches grpc/grpc issue 41036, in which a call hangs if
+  its retry timer is cancelled. The example now retries in its own code.

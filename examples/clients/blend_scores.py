@@ -8,6 +8,7 @@ Set TRIMFAN_TOKEN if the root has credentials, and TRIMFAN_CA_CERTIFICATE if it 
 import math
 import os
 import sys
+import time
 from pathlib import Path
 
 import grpc  # type: ignore[import-untyped]  # grpcio ships no type annotations.
@@ -36,6 +37,20 @@ def open_channel(target: str) -> grpc.Channel:
     return grpc.insecure_channel(target, options)
 
 
+def call_score(stub: ScoringStub, request: ScoreRequest, metadata: list[tuple[str, str]]) -> ScoreResponse:
+    """Repeats the call once, on the next root, if its root is down."""
+    # Not a retryPolicy: with one, grpcio 1.78 can hang past the deadline (https://github.com/grpc/grpc/issues/41036).
+    deadline = time.monotonic() + request.deadline_ms / 1000
+    response: ScoreResponse
+    try:
+        response = stub.Score(request, timeout=deadline - time.monotonic(), metadata=metadata)
+    except grpc.RpcError as error:
+        if error.code() != grpc.StatusCode.UNAVAILABLE:
+            raise
+        response = stub.Score(request, timeout=deadline - time.monotonic(), metadata=metadata)
+    return response
+
+
 def blend_scores(response: ScoreResponse, index: int) -> float | None:
     """Returns the weighted mean over the models that scored candidate `index`, or None if none did."""
     # A model counts once, however many of its partitions answered. NaN means unscored.
@@ -62,7 +77,7 @@ def main(target: str) -> None:
     token = os.environ.get("TRIMFAN_TOKEN")
     metadata = [("authorization", f"Bearer {token}")] if token else []
     with open_channel(target) as channel:
-        response: ScoreResponse = ScoringStub(channel).Score(request, timeout=TIMEOUT_SECONDS, metadata=metadata)
+        response = call_score(ScoringStub(channel), request, metadata)
 
     for missing in response.missing_partitions:
         print(f"partition {missing.partition} is missing: {missing.reason}", file=sys.stderr)
