@@ -32,8 +32,11 @@ So each connection is a stock channel, which connects, does TLS and handles `GOA
 
 - A refusal or a degraded response counts as a latency of one deadline. With a long deadline, one of them gave its root a share
   close to zero, and a test never ended. The latency ratio between two roots now counts up to 8.
-- In a run on a starved machine, 6,086 refusals used up the budget, and 5,258 further attempts were denied, also while a root was
-  paused. The last 16 attempts are now reserved for requests that no root has answered.
+- The first version hedged every request that was older than half its deadline, and paid for retries of refusals from the same budget.
+  On separate machines at 400 requests per second, with a median of 45 ms and one root 30% slower, it sent 991 hedges, denied 15,039
+  attempts and retried nothing. The slow root refused 1,716 of 24,137 requests while the other had room. Now a hedge needs evidence: a
+  latency above the mean plus four deviations, or an unanswered health check. Only the latter may use the last 16 attempts. A refusal is
+  retried for free, and raises its root's cost.
 - The first service config for Python had a retry policy. With grpcio 1.78.1, two roots and ten pauses of 2 s, 20 of 2,676 calls never
   ended, long after their 120 ms deadline. When a stalled connection was reset instead, 22 of 2,237 did not. Without the retry policy
   none hung; removing health checks or outlier detection changed nothing. This matches grpc/grpc issue 41036, in which a call hangs if

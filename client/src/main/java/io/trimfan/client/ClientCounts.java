@@ -5,6 +5,6 @@ package io.trimfan.client;
  *
  * @param hedgeCount attempts that started because the earlier ones were slow
  * @param retryCount attempts that started because an earlier one failed, was refused or was degraded
- * @param deniedCount hedges and retries that the budget did not allow
+ * @param deniedCount requests for which the budget did not allow a hedge or retry
  */
 public record ClientCounts(long requestCount, long hedgeCount, long retryCount, long deniedCount) {}

@@ -30,6 +30,12 @@ final class HedgedCall<Q, R> {
     // A degraded response is returned this share of the deadline early, if nothing better has arrived.
     private static final int FALLBACK_MARGIN_DIVISOR = 16;
 
+    // An unanswered attempt is first checked after a third of the deadline, and from then on every twelfth of it.
+    private static final int FIRST_CHECK_DIVISOR = 3;
+    private static final int CHECK_INTERVAL_DIVISOR = 12;
+    // A connection that has delivered nothing for this share of the deadline gets a health check.
+    private static final int SILENCE_DIVISOR = 4;
+
     private final class Attempt {
         final RootConnection connection;
         final long startNanos = System.nanoTime();
@@ -59,6 +65,7 @@ final class HedgedCall<Q, R> {
     private final List<Attempt> attempts = new ArrayList<>();
     private final List<Root> degradedRoots = new ArrayList<>();
     private @Nullable Reply<R> fallback;
+    private boolean denied;
     private SynchronizationContext.@Nullable ScheduledHandle timer;
 
     HedgedCall(
@@ -85,7 +92,6 @@ final class HedgedCall<Q, R> {
                 finishCall(Status.UNAVAILABLE.withDescription("no root is known, or the client is closed"));
             } else {
                 startAttempt(connection);
-                scheduleHedge();
             }
         });
         return result;
@@ -96,16 +102,31 @@ final class HedgedCall<Q, R> {
         attempts.add(attempt);
         context.run(() -> attempt.openCall = connection.startCall(
                 call, headers, timeout, outcome -> serializer.execute(() -> finishAttempt(attempt, outcome))));
+        if (fallback == null) {
+            setTimer(deadlineNanos / FIRST_CHECK_DIVISOR, () -> checkAttempt(attempt, false));
+        }
     }
 
-    private void scheduleHedge() {
-        setTimer(policy.getHedgeDelayNanos(deadlineNanos), () -> {
-            listOpenAttempts().forEach(attempt -> attempt.connection.ejectIfSilentSince(attempt.startNanos));
-            if (hasTimeForAttempt()) {
-                tryAnotherAttempt(Reason.SLOW);
-                scheduleHedge();
-            }
-        });
+    /**
+     * Hedges {@code attempt} if it is unusually slow, or if its connection has not answered a health check since the
+     * previous check. A busy root still answers those, so ordinary latency spends no budget.
+     */
+    private void checkAttempt(Attempt attempt, boolean wasEjected) {
+        if (attempt.openCall == null) {
+            return;
+        }
+        long now = System.nanoTime();
+        long ageNanos = now - attempt.startNanos;
+        attempt.connection.ejectIfSilentSince(now - Math.min(ageNanos, deadlineNanos / SILENCE_DIVISOR));
+        boolean isEjected = !attempt.connection.isAvailable();
+        if (wasEjected && isEjected) {
+            tryAnotherAttempt(Reason.STALLED);
+        } else if (policy.isWorthHedging(ageNanos, deadlineNanos - getElapsedNanos())) {
+            tryAnotherAttempt(Reason.SLOW);
+        }
+        if (attempt == attempts.getLast() && hasTimeForAttempt()) {
+            setTimer(deadlineNanos / CHECK_INTERVAL_DIVISOR, () -> checkAttempt(attempt, isEjected));
+        }
     }
 
     /** A root needs some of the deadline to answer with anything. */
@@ -114,12 +135,21 @@ final class HedgedCall<Q, R> {
     }
 
     private void tryAnotherAttempt(Reason reason) {
-        if (attempts.size() < RetryPolicy.MAX_ATTEMPT_COUNT && hasTimeForAttempt()) {
-            RootConnection connection = pool.selectConnection(
-                    Lists.transform(attempts, attempt -> attempt.connection), reason != Reason.BAD_ANSWER);
-            if (connection != null && policy.tryAcquireAttempt(reason)) {
-                startAttempt(connection);
-            }
+        if (attempts.size() == RetryPolicy.MAX_ATTEMPT_COUNT || !hasTimeForAttempt()) {
+            return;
+        }
+        // A root that has answered would give the same answer again.
+        boolean acceptsAnyRoot = reason != Reason.REFUSED && reason != Reason.BAD_ANSWER;
+        RootConnection connection =
+                pool.selectConnection(Lists.transform(attempts, attempt -> attempt.connection), acceptsAnyRoot);
+        if (connection == null) {
+            return;
+        }
+        if (policy.tryAcquireAttempt(reason)) {
+            startAttempt(connection);
+        } else if (!denied) {
+            denied = true;
+            policy.recordDenial();
         }
     }
 
@@ -146,10 +176,17 @@ final class HedgedCall<Q, R> {
             finishCall(status);
             return;
         }
-        // Refusals and degraded responses are quick, and must not make their root look fast.
-        root.recordLatency(deadlineNanos);
+        Reason reason = switch (status.getCode()) {
+            case RESOURCE_EXHAUSTED -> Reason.REFUSED;
+            case UNAVAILABLE -> Reason.UNAVAILABLE;
+            default -> Reason.BAD_ANSWER;
+        };
+        if (reason == Reason.BAD_ANSWER) {
+            // A degraded response can be quick, and must not make its root look fast.
+            root.recordLatency(deadlineNanos);
+        }
         if (listOpenAttempts().isEmpty()) {
-            tryAnotherAttempt(status.getCode() == Status.Code.UNAVAILABLE ? Reason.UNAVAILABLE : Reason.BAD_ANSWER);
+            tryAnotherAttempt(reason);
         }
         if (listOpenAttempts().isEmpty()) {
             finishCall(status);

@@ -1,22 +1,26 @@
 package io.trimfan.client;
 
 /**
- * Decides when a slow request is hedged, and whether a hedge or retry is affordable. Every further attempt sends the
- * request to all leaves again, so they share a budget of 2% of the requests. Thread-safe.
+ * Decides whether a request is unusually slow, and whether another attempt is affordable. An attempt sends the request
+ * to all leaves again, so attempts share a budget of 2% of the requests. Thread-safe.
  */
 final class RetryPolicy {
     /** Why a call needs another attempt. */
     enum Reason {
+        /** The connection does not even answer a health check. */
+        STALLED,
         SLOW,
         UNAVAILABLE,
-        /** A root answered, but with an error or a degraded response. */
+        /** The refused attempt reached no leaf, so the next one costs no budget. */
+        REFUSED,
+        /** A root answered, but with an internal error or a degraded response. */
         BAD_ANSWER
     }
 
     static final int MAX_ATTEMPT_COUNT = 3;
     private static final int REQUESTS_PER_EXTRA_ATTEMPT = 50;
     private static final int INITIAL_EXTRA_ATTEMPTS = 32;
-    // Not for requests that a root has answered, so that an overload leaves some budget for a failure.
+    // Only for stalled and dead connections, so that a busy cluster leaves some budget for a failure.
     private static final int RESERVED_ATTEMPTS = 16;
     // Covers everything that is in flight to a root when it fails.
     private static final int MAX_SAVED_ATTEMPTS = 256;
@@ -39,19 +43,26 @@ final class RetryPolicy {
         latency.addSample(latencyNanos);
     }
 
-    /** Returns a time that few responses take, but which leaves a hedge at least half of {@code deadlineNanos}. */
-    long getHedgeDelayNanos(long deadlineNanos) {
-        return Math.clamp(latency.getUpperBoundNanos(), deadlineNanos / 3, deadlineNanos / 2);
+    synchronized void recordDenial() {
+        deniedCount++;
+    }
+
+    /** Returns whether few responses take {@code elapsedNanos}, and a usual one fits into {@code remainingNanos}. */
+    boolean isWorthHedging(long elapsedNanos, long remainingNanos) {
+        return elapsedNanos > latency.getUpperBoundNanos() && remainingNanos > latency.getMeanNanos();
     }
 
     synchronized boolean tryAcquireAttempt(Reason reason) {
-        int requiredAttempts = reason == Reason.BAD_ANSWER ? RESERVED_ATTEMPTS + 1 : 1;
+        int requiredAttempts = switch (reason) {
+            case REFUSED -> 0;
+            case STALLED, UNAVAILABLE -> 1;
+            case SLOW, BAD_ANSWER -> 1 + RESERVED_ATTEMPTS;
+        };
         if (credits < requiredAttempts * REQUESTS_PER_EXTRA_ATTEMPT) {
-            deniedCount++;
             return false;
         }
-        credits -= REQUESTS_PER_EXTRA_ATTEMPT;
-        if (reason == Reason.SLOW) {
+        credits -= reason == Reason.REFUSED ? 0 : REQUESTS_PER_EXTRA_ATTEMPT;
+        if (reason == Reason.STALLED || reason == Reason.SLOW) {
             hedgeCount++;
         } else {
             retryCount++;

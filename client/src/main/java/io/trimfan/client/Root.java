@@ -19,10 +19,17 @@ final class Root {
     // Bounded, so that a root that was very slow once gets enough requests to correct its estimate.
     private static final double MAX_LATENCY_RATIO = 8;
 
+    // The share of refusals is averaged over about this many calls.
+    private static final int REFUSAL_WINDOW = 64;
+    // A root that refuses has few open calls. Refusing 1 call in 16 doubles its cost.
+    private static final double REFUSAL_COST_FACTOR = 16;
+    private static final double OVERLOADED_REFUSAL_SHARE = 0.2;
+
     private final InetSocketAddress address;
     private final List<RootConnection> connections;
     private final LatencyEstimate latency = new LatencyEstimate();
     private final AtomicInteger strikeCount = new AtomicInteger();
+    private volatile double refusalShare;
     private volatile long ejectionEndNanos = System.nanoTime();
 
     Root(InetSocketAddress address, int connectionCount, Function<Root, RootConnection> connectionFactory) {
@@ -60,17 +67,26 @@ final class Root {
         return best;
     }
 
-    /** Returns the open calls, multiplied by how many times slower than {@code other} this root is known to be. */
+    /** Returns the open calls, multiplied for refusals and for being slower than {@code other}. */
     double computeCost(Root other) {
-        double callCount = 1;
+        double cost = 1;
         for (RootConnection connection : connections) {
-            callCount += connection.getOpenCallCount();
+            cost += connection.getOpenCallCount();
         }
-        long meanNanos = latency.getMeanNanos();
+        cost *= 1 + REFUSAL_COST_FACTOR * refusalShare;
         long otherNanos = other.latency.getMeanNanos();
         return otherNanos == 0
-                ? callCount
-                : callCount * Math.clamp((double) meanNanos / otherNanos, 1, MAX_LATENCY_RATIO);
+                ? cost
+                : cost * Math.clamp((double) latency.getMeanNanos() / otherNanos, 1, MAX_LATENCY_RATIO);
+    }
+
+    synchronized void recordAdmission(boolean admitted) {
+        refusalShare += ((admitted ? 0 : 1) - refusalShare) / REFUSAL_WINDOW;
+    }
+
+    /** Returns whether this root has lately refused so much that another attempt would only add to its load. */
+    boolean isOverloaded() {
+        return refusalShare > OVERLOADED_REFUSAL_SHARE;
     }
 
     void recordLatency(long latencyNanos) {

@@ -115,6 +115,7 @@ final class RootConnection {
                         openCallCount.decrementAndGet();
                         if (status.isOk() || status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
                             lastResponseNanos = System.nanoTime();
+                            root.recordAdmission(status.isOk());
                         } else if (status.getCode() == Status.Code.UNAVAILABLE) {
                             eject();
                         }
@@ -128,7 +129,7 @@ final class RootConnection {
         return attempt;
     }
 
-    /** Ejects this connection unless it has delivered a response since {@code nanos}. */
+    /** Ejects this connection unless it has delivered a response or a health check since {@code nanos}. */
     void ejectIfSilentSince(long nanos) {
         if (lastResponseNanos - nanos < 0) {
             eject();
@@ -189,6 +190,7 @@ final class RootConnection {
         // A proxy in front of the root may not pass health checks on.
         unreachable = code != Status.Code.OK && code != Status.Code.UNIMPLEMENTED;
         if (!unreachable) {
+            lastResponseNanos = System.nanoTime();
             ejected.set(false);
         } else if (!channel.isShutdown()) {
             var _ = scheduler.schedule(() -> repeatProbe(code), PROBE_INTERVAL.toNanos(), NANOSECONDS);

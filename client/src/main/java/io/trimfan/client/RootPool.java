@@ -45,15 +45,17 @@ final class RootPool implements AutoCloseable {
      * Returns an available connection that is not in {@code used}, of another root if there is one. With none
      * available, a first attempt gets any connection, since that one may have recovered.
      *
-     * @param mayRepeatRoot whether a root of {@code used} is acceptable
+     * @param acceptsAnyRoot whether an overloaded root, or one of {@code used}, is acceptable
      */
     @Nullable
-    RootConnection selectConnection(List<RootConnection> used, boolean mayRepeatRoot) {
+    RootConnection selectConnection(List<RootConnection> used, boolean acceptsAnyRoot) {
         Predicate<RootConnection> isUsable = connection -> connection.isAvailable() && !used.contains(connection);
         RootConnection selected = selectAmong(
-                root -> !root.isEjected() && used.stream().noneMatch(connection -> connection.getRoot() == root),
+                root -> !root.isEjected()
+                        && (acceptsAnyRoot || !root.isOverloaded())
+                        && used.stream().noneMatch(connection -> connection.getRoot() == root),
                 isUsable);
-        if (selected == null && mayRepeatRoot) {
+        if (selected == null && acceptsAnyRoot) {
             selected = selectAmong(_ -> true, isUsable);
         }
         if (selected == null && used.isEmpty()) {

@@ -33,7 +33,7 @@ class ScoringClientTest {
     private static final ScoreRequest REQUEST =
             ScoreRequest.newBuilder().setDeadlineMs(600_000).build();
 
-    /** Holds back every timer of more than a minute. */
+    /** Holds back every timer of 30 s or more. */
     private static final class ManualScheduler extends ScheduledThreadPoolExecutor {
         final Queue<Runnable> timers = new ConcurrentLinkedQueue<>();
 
@@ -43,7 +43,7 @@ class ScoringClientTest {
 
         @Override
         public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-            if (unit.toMinutes(delay) >= 1) {
+            if (unit.toSeconds(delay) >= 30) {
                 timers.add(task);
             }
             return super.schedule(task, delay, unit);
@@ -132,22 +132,41 @@ class ScoringClientTest {
     }
 
     @Test
-    void refusalsAreRetriedOnAnotherRootWithinTheBudget() {
+    void refusingRootCostsNoResponseAndLosesItsTraffic() {
+        connect(first, second);
+        first.status = Status.RESOURCE_EXHAUSTED;
+        for (int count = 0; count < 1000; count++) {
+            assertThat(client.score(REQUEST).join().getRequestId()).isEqualTo("second");
+        }
+        // About 110 are expected, which is more than the budget, and 500 without balancing.
+        assertThat(first.requestCount.get()).isBetween(60, 250);
+        assertThat(client.getCounts()).isEqualTo(new ClientCounts(1000, 0, first.requestCount.get(), 0));
+    }
+
+    @Test
+    void refusalsAreNotRetriedOnceEveryRootIsOverloaded() {
         connect(first, second);
         first.status = Status.RESOURCE_EXHAUSTED;
         second.status = Status.RESOURCE_EXHAUSTED;
-        assertFailure(Status.Code.RESOURCE_EXHAUSTED);
-        assertThat(List.of(first.requestCount.get(), second.requestCount.get())).containsExactly(1, 1);
-        for (int count = 1; count < 500; count++) {
+        for (int count = 0; count < 200; count++) {
             assertFailure(Status.Code.RESOURCE_EXHAUSTED);
         }
-        assertThat(first.requestCount.get() + second.requestCount.get()).isEqualTo(500 + 16 + 10);
-        assertThat(client.getCounts()).isEqualTo(new ClientCounts(500, 0, 26, 474));
+        assertThat(first.requestCount.get() + second.requestCount.get()).isEqualTo(200 + 15);
+    }
 
+    @Test
+    void stalledRootIsHedgedAfterDegradedResponsesHaveUsedTheBudget() {
+        connect(first, second);
+        first.degraded = true;
+        second.degraded = true;
+        while (client.getCounts().deniedCount() == 0) {
+            assertThat(client.score(REQUEST).join().getComplete()).isFalse();
+        }
+        assertThat(client.getCounts().retryCount()).isEqualTo(16);
         first.paused = true;
-        second.status = Status.OK;
+        second.degraded = false;
         while (client.getCounts().hedgeCount() == 0) {
-            assertThat(scoreWithHedge()).as("the reserve pays for a hedge").isEqualTo("second");
+            assertThat(scoreWithHedge()).isEqualTo("second");
         }
     }
 
@@ -258,12 +277,16 @@ class ScoringClientTest {
         return response;
     }
 
-    /** Returns the name of the root that answered. The hedge's timer fires if {@code first} got the request. */
+    /** Returns the name of the root that answered. If {@code first} got the request, timers fire until it is hedged. */
     private String scoreWithHedge() {
         int heldCount = first.requestCount.get();
         CompletableFuture<ScoreResponse> response = sendAndWaitForArrival();
+        long hedgeCount = client.getCounts().hedgeCount();
         if (first.requestCount.get() > heldCount) {
-            scheduler.fireTimers();
+            await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(1)).until(() -> {
+                scheduler.fireTimers();
+                return client.getCounts().hedgeCount() > hedgeCount;
+            });
         }
         return response.join().getRequestId();
     }

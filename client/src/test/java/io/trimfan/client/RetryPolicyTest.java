@@ -1,0 +1,44 @@
+package io.trimfan.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RetryPolicyTest {
+    private static final long MILLISECOND = 1_000_000;
+
+    private final RetryPolicy policy = new RetryPolicy();
+
+    @Test
+    void budgetIsTwoPercentWithAReserveForFailures() {
+        for (int count = 0; count < 500; count++) {
+            policy.recordRequest();
+        }
+        assertThat(acquireAll(RetryPolicy.Reason.REFUSED)).isEqualTo(1000);
+        assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(16 + 10);
+        assertThat(acquireAll(RetryPolicy.Reason.BAD_ANSWER)).isZero();
+        assertThat(acquireAll(RetryPolicy.Reason.STALLED)).isEqualTo(16);
+        assertThat(acquireAll(RetryPolicy.Reason.UNAVAILABLE)).isZero();
+        assertThat(acquireAll(RetryPolicy.Reason.REFUSED)).isEqualTo(1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 25, 40, true", "10, 25, 110, false", "20, 80, 60, false"})
+    void onlyUnusualLatencyIsHedged(int minMillis, int maxMillis, int elapsedMillis, boolean expected) {
+        new SplittableRandom(1)
+                .longs(200, minMillis * MILLISECOND, maxMillis * MILLISECOND)
+                .forEach(policy::recordLatency);
+        assertThat(policy.isWorthHedging(elapsedMillis * MILLISECOND, (120 - elapsedMillis) * MILLISECOND))
+                .isEqualTo(expected);
+    }
+
+    private long acquireAll(RetryPolicy.Reason reason) {
+        return IntStream.range(0, 1000)
+                .filter(_ -> policy.tryAcquireAttempt(reason))
+                .count();
+    }
+}
