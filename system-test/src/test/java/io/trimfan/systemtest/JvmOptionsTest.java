@@ -1,0 +1,56 @@
+package io.trimfan.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The JVM silently ignores a {@code CompileCommand} whose method has been renamed, and then only runs slower. */
+class JvmOptionsTest {
+    private static final Path OPTIONS_DIRECTORY = Path.of("../launcher/src/main/resources/jvm");
+    private static final Pattern COMPILE_COMMAND = Pattern.compile("(?m)^-XX:CompileCommand=\\w+,([^,\\s]+)");
+
+    @Test
+    void everyCompileCommandMatchesAMethod() throws IOException {
+        List<String> methodNames = new ClassFileImporter()
+                        .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                        .withImportOption(location -> !location.contains("-tests.jar"))
+                        .importPackages("io.trimfan", "io.netty.buffer")
+                        .stream()
+                        .flatMap(type -> type.getMethods().stream())
+                        .map(method -> method.getOwner().getName() + "::" + method.getName())
+                        .toList();
+
+        assertThat(readMethodPatterns())
+                .isNotEmpty()
+                .filteredOn(pattern ->
+                        methodNames.stream().noneMatch(compileWildcards(pattern).asMatchPredicate()))
+                .as("CompileCommand patterns in %s that match no method", OPTIONS_DIRECTORY)
+                .isEmpty();
+    }
+
+    private static List<String> readMethodPatterns() throws IOException {
+        List<String> patterns = new ArrayList<>();
+        try (Stream<Path> files = Files.list(OPTIONS_DIRECTORY)) {
+            for (Path file : files.toList()) {
+                COMPILE_COMMAND
+                        .matcher(Files.readString(file))
+                        .results()
+                        .forEach(match -> patterns.add(match.group(1)));
+            }
+        }
+        return patterns;
+    }
+
+    private static Pattern compileWildcards(String pattern) {
+        return Pattern.compile(Pattern.quote(pattern).replace("*", "\\E[^:]*\\Q"));
+    }
+}
