@@ -65,3 +65,22 @@ and the store client. Per-thread CPU showed otherwise: the 80 leaves' C2 threads
 ended before C2 compiled its socket path, and had used a linear model, so that code was discarded for the real one. Leaves now
 warm up with their first model and wait until the compiler is idle, and the large methods of the request path are not
 inlined. The same threads then used 3.3 cores.
+
+## Entries without values
+
+A root needs only the revision of a row that its leaves hold, so the index is now apart from the slabs. An entry of 40 bytes
+has the ID, revision, time, shape and location, and outlives the values. The index takes a fifth of a table: 2 million
+candidates in 512 MB, beside 280,000 rows' values. Users have a table of their own, with an eighth of the memory.
+
+| Question | Choice |
+| --- | --- |
+| Reading an entry of five words without a lock | One `StampedLock`, which a writer holds per entry. A version in each entry's spare bits could wrap while a reader is descheduled. |
+| A shape in 16 bits | Groups are sorted at insertion. The store keeps them in order of writing, which gives 10 groups up to 3.6 million shapes. |
+| Admission | Every row, because other replicas will soon need it. Admission on second sight is gone. |
+| Keeping popular rows | When a slab is dropped, its most recently used rows are appended again, half a slab on average. A limit of half of each slab failed a test: a cold start puts the most popular rows into one slab. |
+
+`RowCacheBenchmark`, on a busy machine and before the change feed: a lookup of 900 cached candidates takes 73 ± 10 µs with 1 million
+entries and 94 ± 10 µs with 10 million, and reads no row's bytes.
+
+The cost: where every request needs values, as without row reuse, the simulated main job misses 19% of its candidates, since
+only 61% of `--cache-megabytes` holds candidates' values. The measured figure was 15%.
