@@ -59,7 +59,7 @@ large integer that had passed through a double.
 | Problem | Options | Choice |
 | --- | --- | --- |
 | A drafted `float32` rounded latitudes, and changed LightGBM scores. | `float32` if the value prints the same; always `float64`; `float32` only if exact. | Only if exact. 0.1 prints the same and still crosses a threshold. Always `float64` would double exact `float32` exports. A column of whole numbers such as `3.0` proves nothing, so it gets `float64`. |
-| `1.23457E+18` filled an `int64`. | Refuse above 2^53; refuse every exponent; refuse the forms of writers that round. | The last. A limit of 2^53 misses a spreadsheet's `1.23457E+11` and `%g`'s `1.23457e+06`. Refusing every exponent breaks Java's exact `1.2345E7` and R's `1e+05`. What remains: a lone `1e+06` from `%g` may be 1,000,004. |
+| `1.23457E+18` filled an `int64`. | Refuse above 2^53; refuse every exponent; refuse the forms of writers that round. | The last. A limit of 2^53 misses a spreadsheet's `1.23457E+11` and `%g`'s `1.23457e+06`. Refusing every exponent breaks Java's exact `1.2345E7` and R's `1e+05`. A lone `1e+06` was accepted at first, since R writes it for exactly 1,000,000. But `%g` writes it for 1,000,004 too, so it is refused. So is a binary `float32` from 2^24. |
 | `25.000` among semicolons became 25. | Take the locale from the separator; require evidence. | Evidence or an option, except among commas, where refusing `1.234` would refuse ordinary files. |
 | A Delta table loaded superseded rows. | Read the log; refuse. | Refuse, in every ancestor directory too, because `table/*.parquet` bypasses the log. Reading only the JSON log works until the first log clean-up or deletion vector, and there are eight formats. |
 | `day=9` overwrote `day=10`. | Refuse repeated IDs; order by number. | Order. Remembering every ID would end constant memory. |

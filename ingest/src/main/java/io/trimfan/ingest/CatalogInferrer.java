@@ -168,6 +168,11 @@ public final class CatalogInferrer {
         }
 
         @Override
+        public void checkPrecision(int slot, double value, ValueType sourceType) {
+            // A floating-point column is never drafted as an integer feature.
+        }
+
+        @Override
         public void setText(int slot, String text) {
             if (!text.equalsIgnoreCase("NaN")) {
                 columns.get(slot).countScalar();

@@ -4,8 +4,10 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.ingest.LoadSchema.ID_SLOT;
 
 import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.row.GroupWriter;
 import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.value.ElementCodec;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.core.value.ValueJson;
 import io.trimfan.ingest.file.FeatureFileReader.Chunk;
@@ -83,6 +85,13 @@ final class ChunkPacker implements RowSink {
     @Override
     public void setDouble(int slot, double value) {
         claimFeature(slot, "a floating-point number").setDouble(featureIndexBySlot[slot], value);
+    }
+
+    @Override
+    public void checkPrecision(int slot, double value, ValueType sourceType) {
+        if (slot != ID_SLOT) {
+            ElementCodec.checkPrecision(getFeature(slot), value, sourceType);
+        }
     }
 
     @Override

@@ -61,6 +61,9 @@ class ParquetFormatTest {
             9223372036854775807::UBIGINT  | INT64   | 9223372036854775807
             (-5)::SMALLINT                | INT8    | -5
             3::DOUBLE                     | INT32   | 3
+            16777215::FLOAT               | INT32   | 16777215
+            33554432::FLOAT               | FLOAT32 | 33554432
+            16777217::DOUBLE              | INT32   | 16777217
             0.1::DOUBLE                   | FLOAT16 | 0.1
             (-1.25)::DECIMAL(9, 2)        | FLOAT64 | -1.25
             (-1.25)::DECIMAL(30, 10)      | FLOAT64 | -1.25
@@ -84,6 +87,8 @@ class ParquetFormatTest {
             nullif(id, 70) AS id                   | 70   | row 71, column 6: id is null
             nullif(AGE, 2) AS AGE                  | 2    | row 3, column 3: feature 'age' is null
             [1, NULL] AS tags                      | 0    | 'tags' has a null element
+            [1, 16777217]::FLOAT[] AS tags         | 0    | 'tags' is a float32 number that may have lost digits
+            [9007199254740993]::DOUBLE[] AS tags   | 0    | 'tags' is a float64 number that may have lost digits
             [[1]] AS tags                          | 0    | 'tags' has type struct, map or nested list
             DATE '1970-01-02' AS AGE               | 0    | 'age' has type DATE
             """)
@@ -93,6 +98,18 @@ class ParquetFormatTest {
 
         assertThat(summary.error()).contains("rows.parquet", expectedText);
         assertThat(summary.writtenRowCount()).isEqualTo(expectedRowCount);
+    }
+
+    @Test
+    void refusesFloatThatMayBeARoundedInteger() throws Exception {
+        load.features = List.of(Feature.of("views", CANDIDATE, ValueType.INT64));
+        String query = "SELECT i AS id, (16777213 + 2 * i)::FLOAT AS views FROM range(3) numbers(i)";
+
+        LoadSummary summary = load.loadFile(load.writeParquet(query, "snappy"));
+
+        assertThat(summary.error())
+                .contains("row 3, column 2", "'views' is a float32 number that may have lost digits");
+        assertThat(summary.writtenRowCount()).isEqualTo(2);
     }
 
     @Test

@@ -17,7 +17,6 @@ import java.math.BigDecimal;
  */
 public final class ElementCodec {
     private static final int MAX_TEXT_LENGTH = 1_000;
-    private static final double MAX_EXACT_INTEGER = 0x1p53;
     private static final int FLOAT16_EXPONENT_MASK = 0x7C00;
     private static final CharMatcher DECIMAL_CHARACTERS =
             CharMatcher.inRange('0', '9').or(CharMatcher.anyOf("+-.eE"));
@@ -36,11 +35,11 @@ public final class ElementCodec {
         };
     }
 
-    /** An integer type refuses a double above 2^53, which may already have lost digits. */
+    /** An integer type refuses a double from 2^53, which may already have lost digits. */
     public static long encodeDouble(Feature feature, double value) {
         switch (feature.type()) {
             case BOOL, INT8, INT32, INT64 -> {
-                if (Math.abs(value) <= MAX_EXACT_INTEGER && value == Math.rint(value)) {
+                if (!mayBeRoundedInteger(value, ValueType.FLOAT64) && value == Math.rint(value)) {
                     return encodeLong(feature, (long) value);
                 }
             }
@@ -98,6 +97,26 @@ public final class ElementCodec {
                     text, feature.name());
         }
         return integer;
+    }
+
+    /** Whether the floating-point type {@code sourceType} rounds more than one integer to {@code value}. */
+    public static boolean mayBeRoundedInteger(double value, ValueType sourceType) {
+        return Math.abs(value)
+                >= switch (sourceType) {
+                    case FLOAT16 -> 0x1p11;
+                    case FLOAT32 -> 0x1p24;
+                    default -> 0x1p53;
+                };
+    }
+
+    /** Refuses a {@code value} of the floating-point type {@code sourceType} if it may be an integer feature's, rounded. */
+    public static void checkPrecision(Feature feature, double value, ValueType sourceType) {
+        if (!feature.type().isFloatingPoint() && mayBeRoundedInteger(value, sourceType)) {
+            throw invalidArgument(
+                    "value %s of feature '%s' is a %s number that may have lost digits; export the"
+                            + " column from its source as integers",
+                    value, feature.name(), sourceType);
+        }
     }
 
     /** Whether {@code value} stands for null: only a NaN in a nullable scalar does. */
@@ -164,7 +183,7 @@ public final class ElementCodec {
             case BOOL -> "true, false, 0 or 1";
             case INT8 -> "an integer from -128 to 127";
             case INT32 -> "an integer from -2147483648 to 2147483647";
-            case INT64 -> "a signed 64-bit integer, at most 2^53 if given as a floating-point number";
+            case INT64 -> "a signed 64-bit integer, below 2^53 if given as a floating-point number";
             case FLOAT16 -> "a finite number from -65504 to 65504";
             case FLOAT32 -> "a finite number from -3.4e38 to 3.4e38";
             case FLOAT64 -> "a finite number";

@@ -1,12 +1,12 @@
 package io.trimfan.core.value;
 
 import com.google.common.base.CharMatcher;
+import io.trimfan.core.catalog.ValueType;
 import java.math.BigDecimal;
 
 /** Decides whether the text of a whole number still has all the digits of the integer that it came from. */
 final class IntegerText {
     private static final CharMatcher FLOATING_POINT_CHARACTERS = CharMatcher.anyOf(".eE");
-    private static final double MAX_EXACT_DOUBLE = 0x1p53;
 
     /** From here, spreadsheets round to 6 digits, as in {@code 1.23457E+11}. */
     private static final double MIN_SPREADSHEET_ROUNDING = 1e11;
@@ -22,10 +22,10 @@ final class IntegerText {
             return false;
         }
         double magnitude = Math.abs(value.doubleValue());
-        // Java's 1.2345E7 and R's 1e+06 are exact: printf always signs the exponent, and rarely leaves only one digit.
-        boolean resemblesPrintf = text.indexOf('+', 1) > 0 && value.precision() > 1;
+        // Java's 1.2345E7 is exact. printf always signs the exponent, and writes 1,000,004 as 1e+06.
+        boolean resemblesPrintf = text.indexOf('+', 1) > 0;
         boolean omitsDigits = value.scale() < 0;
-        return magnitude >= MAX_EXACT_DOUBLE
+        return ElementCodec.mayBeRoundedInteger(magnitude, ValueType.FLOAT64)
                 || (omitsDigits && magnitude >= (resemblesPrintf ? MIN_PRINTF_ROUNDING : MIN_SPREADSHEET_ROUNDING));
     }
 }

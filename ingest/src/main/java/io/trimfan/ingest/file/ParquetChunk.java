@@ -79,7 +79,8 @@ final class ParquetChunk implements FeatureFileReader.Chunk {
             int offset = Long.numberOfTrailingZeros(rows);
             boolean isScalar = (presence & (1L << offset)) != 0 && !column.isList();
             if (isScalar && column.getElements() instanceof ParquetElements.Reals reals) {
-                tile[offset].addEntry(columnIndex, Double.doubleToRawLongBits(reals.getDouble(index++)));
+                int entryIndex = reals.mayBeRoundedInteger(index) ? ~columnIndex : columnIndex;
+                tile[offset].addEntry(entryIndex, Double.doubleToRawLongBits(reals.getDouble(index++)));
             } else if (isScalar && column.getElements() instanceof ParquetElements.Integers integers) {
                 tile[offset].addEntry(columnIndex, integers.getLong(index++));
             } else {

@@ -2,6 +2,8 @@ package io.trimfan.ingest.file;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.value.ElementCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,11 +54,13 @@ sealed interface ParquetElements {
     }
 
     final class Reals implements ParquetElements {
+        private final ValueType sourceType;
         private final ToDoubleFunction<ColumnReader> decoder;
         private double[] values = new double[0];
         private int count;
 
-        Reals(ToDoubleFunction<ColumnReader> decoder) {
+        Reals(ValueType sourceType, ToDoubleFunction<ColumnReader> decoder) {
+            this.sourceType = sourceType;
             this.decoder = decoder;
         }
 
@@ -72,12 +76,26 @@ sealed interface ParquetElements {
 
         @Override
         public void writeScalar(int index, RowSink sink, int slot) {
+            checkPrecision(index, index + 1, sink, slot);
             sink.setDouble(slot, values[index]);
         }
 
         @Override
         public void writeArray(int startIndex, int endIndex, RowSink sink, int slot) {
+            checkPrecision(startIndex, endIndex, sink, slot);
             sink.setDoubles(slot, Arrays.copyOfRange(values, startIndex, endIndex));
+        }
+
+        boolean mayBeRoundedInteger(int index) {
+            return ElementCodec.mayBeRoundedInteger(values[index], sourceType);
+        }
+
+        private void checkPrecision(int startIndex, int endIndex, RowSink sink, int slot) {
+            for (int index = startIndex; index < endIndex; index++) {
+                if (mayBeRoundedInteger(index)) {
+                    sink.checkPrecision(slot, values[index], sourceType);
+                }
+            }
         }
     }
 

@@ -67,7 +67,7 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
     }
 
     private static ParquetType ofReals(ValueType valueType, ToDoubleFunction<ColumnReader> decoder) {
-        return new ParquetType(valueType, () -> new ParquetElements.Reals(decoder));
+        return new ParquetType(valueType, () -> new ParquetElements.Reals(valueType, decoder));
     }
 
     private static ParquetType ofTexts(ValueType valueType, Function<ColumnReader, String> decoder) {

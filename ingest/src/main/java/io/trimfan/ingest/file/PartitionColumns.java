@@ -3,6 +3,7 @@ package io.trimfan.ingest.file;
 import static io.trimfan.ingest.file.ColumnResolver.normalizeName;
 
 import io.trimfan.core.catalog.ValueType;
+import io.trimfan.ingest.file.FeatureFileReader.Chunk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -121,6 +122,11 @@ final class PartitionColumns implements ColumnResolver {
         @Override
         public void setDouble(int slot, double value) {
             sink.setDouble(markAssigned(slot), value);
+        }
+
+        @Override
+        public void checkPrecision(int slot, double value, ValueType sourceType) {
+            sink.checkPrecision(slot, value, sourceType);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.trimfan.ingest.file;
 
+import io.trimfan.core.catalog.ValueType;
+
 /**
  * Receives values in the form in which a file holds them. A <em>slot</em> is the number that the {@link
  * ColumnResolver} gave the value's column. A method refuses the current row by throwing {@code TrimfanException}.
@@ -13,6 +15,9 @@ public interface RowSink {
     void setLong(int slot, long value);
 
     void setDouble(int slot, double value);
+
+    /** Precedes a {@code value} that its floating-point type in the file, {@code sourceType}, may have rounded from an integer. */
+    void checkPrecision(int slot, double value, ValueType sourceType);
 
     /** Receives a number or boolean in text form, or a field of a format without types. */
     void setText(int slot, String text);
