@@ -1,16 +1,64 @@
 package io.trimfan.root.api;
 
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.Column;
+import io.trimfan.core.value.ElementCodec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.BitSet;
 
 /** Converts the protobuf form of a column. {@link Column} checks its shape and the range of each element. */
 final class ColumnDecoder {
+    private static final int PACKED_FLOATS = (FeatureColumn.FLOATS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
+    private static final int STRING = (FeatureColumn.STRINGS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
+
+    // A retained unknown field takes far more memory than its few bytes on the wire.
+    private static final Parser<FeatureColumn> PARSER = DiscardUnknownFieldsParser.wrap(FeatureColumn.parser());
+
     private ColumnDecoder() {}
+
+    /** Parses a serialized {@link FeatureColumn}. One float per row, the most common form, is copied in bulk. */
+    static Column readColumn(Feature feature, ByteBuffer message, int rowCount) throws IOException {
+        int floatsSize = rowCount * Float.BYTES;
+        CodedInputStream input = CodedInputStream.newInstance(message);
+        boolean isOneFloatPerRow = feature.isScalar()
+                && feature.type().isFloatingPoint()
+                && input.readTag() == PACKED_FLOATS
+                && input.readRawVarint32() == floatsSize
+                && input.getTotalBytesRead() + floatsSize == message.remaining();
+        if (!isOneFloatPerRow) {
+            checkStringCount(feature, message);
+            return decodeColumn(feature, PARSER.parseFrom(message), rowCount);
+        }
+        float[] elements = new float[rowCount];
+        message.position(message.limit() - floatsSize)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asFloatBuffer()
+                .get(elements);
+        return Column.ofFloats(feature, Column.Shape.of(rowCount, rowCount), elements);
+    }
+
+    // Generated code would first make an object of about 50 bytes from each string, which can have 3 bytes on the wire.
+    private static void checkStringCount(Feature feature, ByteBuffer message) throws IOException {
+        CodedInputStream input = CodedInputStream.newInstance(message);
+        int stringCount = 0;
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            if (tag == STRING) {
+                ApiLimits.checkCount(feature.name(), ++stringCount, ApiLimits.MAX_ENTITY_COUNT);
+            }
+            input.skipField(tag);
+        }
+    }
 
     static Column decodeColumn(Feature feature, FeatureColumn message, int rowCount) {
         int elementCount =
@@ -35,6 +83,9 @@ final class ColumnDecoder {
             return Column.ofLongs(feature, shape, message::getInts);
         }
         if (message.getFloatsCount() == elementCount) {
+            for (int index = 0; index < elementCount; index++) {
+                ElementCodec.checkPrecision(feature, message.getFloats(index), ValueType.FLOAT32);
+            }
             return Column.ofDoubles(feature, shape, message::getFloats);
         }
         if (message.getDoublesCount() == elementCount) {

@@ -17,24 +17,17 @@ import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
 import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
 import io.grpc.Status;
 import io.netty.buffer.ByteBufAllocator;
-import io.trimfan.api.v1.DeleteEntitiesRequest;
 import io.trimfan.api.v1.DeleteEntitiesResponse;
-import io.trimfan.api.v1.EntityScope;
-import io.trimfan.api.v1.WriteFeaturesRequest;
 import io.trimfan.api.v1.WriteFeaturesResponse;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.column.Column;
 import io.trimfan.root.scoring.ScoreResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -120,25 +113,8 @@ enum GrpcCodec implements ApiCodec {
 
     @Override
     public WriteBatch decodeWriteRequest(byte[] body, Catalog catalog) {
-        WriteFeaturesRequest request = parseMessage(body, WriteFeaturesRequest.parser()::parseFrom);
-        ApiLimits.checkCount("ids", request.getIdsCount(), ApiLimits.MAX_ENTITY_COUNT);
-        WriteBatch batch = new WriteBatch(catalog, toScope(request.getScope()), request.getGroupsList());
-        Map<WriteBatch.Field, Column> columns = new LinkedHashMap<>();
-        request.getFeaturesMap().forEach((name, column) -> {
-            WriteBatch.Field field = batch.getField(name);
-            columns.put(field, ColumnDecoder.decodeColumn(field.feature(), column, request.getIdsCount()));
-        });
-        try {
-            for (int row = 0; row < request.getIdsCount(); row++) {
-                for (Map.Entry<WriteBatch.Field, Column> entry : columns.entrySet()) {
-                    entry.getKey().setValue(entry.getValue().getValue(row));
-                }
-                batch.finishRow(request.getIds(row));
-            }
-        } catch (TrimfanException e) {
-            throw batch.addRowIndex(e);
-        }
-        return batch;
+        return parseMessage(
+                body, (bytes, offset, length) -> WriteProtobufReader.readWriteRequest(bytes, offset, length, catalog));
     }
 
     @Override
@@ -150,9 +126,7 @@ enum GrpcCodec implements ApiCodec {
 
     @Override
     public DeleteBatch decodeDeleteRequest(byte[] body) {
-        DeleteEntitiesRequest request = parseMessage(body, DeleteEntitiesRequest.parser()::parseFrom);
-        ApiLimits.checkCount("ids", request.getIdsCount(), ApiLimits.MAX_ENTITY_COUNT);
-        return new DeleteBatch(toScope(request.getScope()), Longs.toArray(request.getIdsList()));
+        return parseMessage(body, WriteProtobufReader::readDeleteRequest);
     }
 
     @Override
@@ -202,14 +176,5 @@ enum GrpcCodec implements ApiCodec {
         } catch (IOException e) {
             throw new TrimfanException(Code.INVALID_ARGUMENT, e, "the message is invalid: %s", e.getMessage());
         }
-    }
-
-    private static Scope toScope(EntityScope scope) {
-        return switch (scope) {
-            case ENTITY_SCOPE_USER -> Scope.USER;
-            case ENTITY_SCOPE_CANDIDATE -> Scope.CANDIDATE;
-            case ENTITY_SCOPE_UNSPECIFIED, UNRECOGNIZED ->
-                throw invalidArgument("scope=%s, expected ENTITY_SCOPE_USER or ENTITY_SCOPE_CANDIDATE", scope);
-        };
     }
 }

@@ -5,16 +5,11 @@ import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.column.Column;
 import io.trimfan.core.snapshot.InlineFeatures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +19,7 @@ import java.util.Map;
  * Reads one {@link ScoreRequest}.
  *
  * <p>IDs and columns of floats are nearly all of its bytes. Generated code would parse them one element at a time, so
- * this class copies them in bulk, and leaves only the other kinds of column to generated code.
+ * they are copied in bulk, and only the other kinds of column are left to generated code.
  */
 final class ScoreProtobufReader {
     // A tag is a field number followed by three bits of wire type.
@@ -36,15 +31,9 @@ final class ScoreProtobufReader {
     private static final int MODEL = (ScoreRequest.MODELS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int FEATURE = (ScoreRequest.FEATURES_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int DEBUG = (ScoreRequest.DEBUG_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
-    private static final int MAP_KEY = (1 << 3) | WIRETYPE_LENGTH_DELIMITED;
-    private static final int MAP_VALUE = (2 << 3) | WIRETYPE_LENGTH_DELIMITED;
-    private static final int PACKED_FLOATS = (FeatureColumn.FLOATS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
-    private static final int STRING = (FeatureColumn.STRINGS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
 
     private final FeatureResolver resolver;
-    private final List<ByteBuffer> idChunks = new ArrayList<>();
     private final Map<Feature, ByteBuffer> serializedColumns = new LinkedHashMap<>();
-    private int candidateCount;
 
     ScoreProtobufReader(FeatureResolver resolver) {
         this.resolver = resolver;
@@ -56,106 +45,41 @@ final class ScoreProtobufReader {
         List<String> partitions = new ArrayList<>();
         List<String> models = new ArrayList<>();
         boolean debug = false;
-        CodedInputStream input = CodedInputStream.newInstance(bytes, offset, length);
-        input.enableAliasing(true);
+        ProtobufFields.IdList idList = new ProtobufFields.IdList("candidate_ids");
+        CodedInputStream input = ProtobufFields.openMessage(bytes, offset, length);
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
             switch (tag) {
                 case USER_ID -> userId = input.readSFixed64();
-                case PACKED_IDS -> addIdChunk(input.readByteBuffer());
-                case UNPACKED_ID -> addIdChunk(ByteBuffer.wrap(input.readRawBytes(Long.BYTES)));
+                case PACKED_IDS -> idList.readPackedIds(input);
+                case UNPACKED_ID -> idList.readUnpackedId(input);
                 case DEADLINE -> deadlineMillis = Integer.toUnsignedLong(input.readUInt32());
-                case PARTITION -> readName(input, "partitions", partitions);
-                case MODEL -> readName(input, "models", models);
-                case FEATURE -> readFeatureEntry(input);
+                case PARTITION -> ProtobufFields.readName(input, "partitions", partitions);
+                case MODEL -> ProtobufFields.readName(input, "models", models);
+                case FEATURE -> addColumn(ProtobufFields.readFeatureEntry(input));
                 case DEBUG -> debug = input.readBool();
                 default -> input.skipField(tag);
             }
         }
-        ScoreArguments.checkCandidateCount(candidateCount);
+        long[] candidateIds = idList.copyIds();
+        ScoreArguments.checkCandidateCount(candidateIds.length);
         deadlineMillis = deadlineMillis == 0 ? ScoreArguments.DEFAULT_DEADLINE_MILLIS : deadlineMillis;
         return new ScoreArguments(
-                userId, copyCandidateIds(), decodeFeatures(), deadlineMillis, partitions, models, debug);
+                userId, candidateIds, decodeFeatures(candidateIds.length), deadlineMillis, partitions, models, debug);
     }
 
-    private void addIdChunk(ByteBuffer chunk) throws IOException {
-        if (chunk.remaining() % Long.BYTES != 0) {
-            throw new InvalidProtocolBufferException("candidate_ids ends in the middle of an ID");
-        }
-        candidateCount += chunk.remaining() / Long.BYTES;
-        ApiLimits.checkCount("candidate_ids", candidateCount, ApiLimits.MAX_ENTITY_COUNT);
-        if (chunk.hasRemaining()) {
-            idChunks.add(chunk);
-        }
-    }
-
-    private long[] copyCandidateIds() {
-        LongBuffer ids = LongBuffer.allocate(candidateCount);
-        idChunks.forEach(chunk -> ids.put(chunk.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer()));
-        return ids.array();
-    }
-
-    private static void readName(CodedInputStream input, String key, List<String> names) throws IOException {
-        names.add(input.readStringRequireUtf8());
-        ApiLimits.checkCount(key, names.size(), ApiLimits.MAX_NAME_COUNT);
-    }
-
-    private void readFeatureEntry(CodedInputStream input) throws IOException {
-        int outerLimit = input.pushLimit(input.readRawVarint32());
-        String name = "";
-        ByteBuffer column = ByteBuffer.allocate(0);
-        while (!input.isAtEnd()) {
-            int tag = input.readTag();
-            if (tag == MAP_KEY) {
-                name = input.readStringRequireUtf8();
-            } else if (tag == MAP_VALUE) {
-                column = input.readByteBuffer();
-            } else {
-                input.skipField(tag);
-            }
-        }
-        input.popLimit(outerLimit);
-        Feature feature = resolver.resolveFeature(name);
+    private void addColumn(ProtobufFields.FeatureEntry entry) {
+        Feature feature = resolver.resolveFeature(entry.name());
         if (feature != null) {
-            serializedColumns.put(feature, column);
+            serializedColumns.put(feature, entry.column());
         }
     }
 
-    private InlineFeatures decodeFeatures() throws IOException {
+    private InlineFeatures decodeFeatures(int candidateCount) throws IOException {
         InlineFeatures.Builder features = new InlineFeatures.Builder(candidateCount);
         for (Map.Entry<Feature, ByteBuffer> entry : serializedColumns.entrySet()) {
-            features.addColumn(readColumn(entry.getKey(), entry.getValue(), features.getRowCount(entry.getKey())));
+            features.addColumn(
+                    ColumnDecoder.readColumn(entry.getKey(), entry.getValue(), features.getRowCount(entry.getKey())));
         }
         return features.build();
-    }
-
-    // Generated code would first make an object of about 50 bytes from each string, which can have 3 bytes on the wire.
-    private static void checkStringCount(Feature feature, ByteBuffer message) throws IOException {
-        CodedInputStream input = CodedInputStream.newInstance(message);
-        int stringCount = 0;
-        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-            if (tag == STRING) {
-                ApiLimits.checkCount(feature.name(), ++stringCount, ApiLimits.MAX_ENTITY_COUNT);
-            }
-            input.skipField(tag);
-        }
-    }
-
-    private static Column readColumn(Feature feature, ByteBuffer message, int rowCount) throws IOException {
-        int floatsSize = rowCount * Float.BYTES;
-        CodedInputStream input = CodedInputStream.newInstance(message);
-        boolean isOneFloatPerRow = feature.isScalar()
-                && input.readTag() == PACKED_FLOATS
-                && input.readRawVarint32() == floatsSize
-                && input.getTotalBytesRead() + floatsSize == message.remaining();
-        if (!isOneFloatPerRow) {
-            checkStringCount(feature, message);
-            return ColumnDecoder.decodeColumn(feature, FeatureColumn.parseFrom(message), rowCount);
-        }
-        float[] elements = new float[rowCount];
-        message.position(message.limit() - floatsSize)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asFloatBuffer()
-                .get(elements);
-        return Column.ofFloats(feature, Column.Shape.of(rowCount, rowCount), elements);
     }
 }

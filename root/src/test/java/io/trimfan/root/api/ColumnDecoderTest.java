@@ -4,19 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.TextFormat;
+import com.sun.management.ThreadMXBean;
+import io.trimfan.api.v1.EntityScope;
 import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.api.v1.ScoreRequest;
+import io.trimfan.api.v1.WriteFeaturesRequest;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.column.Column;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColumnDecoderTest {
     @Test
@@ -36,6 +43,45 @@ class ColumnDecoderTest {
                 .isInstanceOfSatisfying(
                         TrimfanException.class,
                         error -> assertThat(error.getCode()).isEqualTo(TrimfanException.Code.TOO_LARGE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"x", "unknown"})
+    void refusesWriteOfMillionsOfStringsWithoutParsingThem(String name) {
+        Catalog catalog = Catalog.of(List.of(Feature.of("x", Scope.USER, ValueType.STRING)));
+        FeatureColumn column = FeatureColumn.newBuilder()
+                .addAllStrings(Collections.nCopies(2_000_000, "a"))
+                .build();
+        byte[] body = GrpcCodec.frameMessage(WriteFeaturesRequest.newBuilder()
+                        .setScope(EntityScope.ENTITY_SCOPE_USER)
+                        .addIds(1)
+                        .putFeatures(name, column)
+                        .build())
+                .array();
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        assertThatThrownBy(() -> GrpcCodec.INSTANCE.decodeWriteRequest(body, catalog))
+                .isInstanceOf(TrimfanException.class)
+                .hasMessageContaining("'" + name + "'");
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(3L * body.length);
+    }
+
+    @Test
+    void integerFeatureRefusesFloatThatMayBeRounded() throws IOException {
+        Feature feature = Feature.of("x", Scope.PAIR, ValueType.INT64);
+
+        assertThat(readFloat(feature, 16_777_215).getValue(0).getLong(0)).isEqualTo(16_777_215);
+        assertThatThrownBy(() -> readFloat(feature, 16_777_216))
+                .hasMessageContaining("'x' is a float32 number that may have lost digits");
+    }
+
+    private static Column readFloat(Feature feature, float value) throws IOException {
+        return ColumnDecoder.readColumn(
+                feature,
+                ByteBuffer.wrap(
+                        FeatureColumn.newBuilder().addFloats(value).build().toByteArray()),
+                1);
     }
 
     @ParameterizedTest
