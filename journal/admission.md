@@ -43,5 +43,6 @@ load average near 80 on 32 cores.
 | Counting growth across flat or empty windows | 8 of 3,000 fault schedules had a refusal. Consecutive windows only left 1 of 6,000, a jump that no queue can make. |
 | Three growing windows always suffice | A random burst at 75% of the goodput was refused, although every response was complete. |
 | Six growing windows while responses are complete | At 1.1 times the capacity, whole seconds completed nothing. Six windows above the target suffice instead. |
+| Any growing delay | The responses of a burst come ever later while it drains, which began an overload. A window without arrivals no longer does. |
 | Hedging any replica that is silent for a fifth of the timeout | A link of 25 per second fell below its test's limit. Silence now has to exceed the replica's own hedge delay. |
 | Ignoring a request until its body is decoded | It passed every simulation. A real root that was short of CPU read bodies after their deadline, answered them in 1 ms, and refused nothing for 3 s. Uploads are now a stage, and count under overload. |

@@ -90,6 +90,7 @@ public final class AdmissionController {
 
     /** Returns null at the limit. An upload counts only under overload and for one timeout, since a client can stall it. */
     public synchronized @Nullable RequestPermit tryAdmit() {
+        window.recordArrival();
         while (!uploads.isEmpty() && getNanoTime() - uploads.getFirst().getAdmissionNanos() > timeoutNanos) {
             uploads.removeFirst();
         }
@@ -193,7 +194,8 @@ public final class AdmissionController {
             growing = false;
             maxDelayNanos = Math.min(maxDelayNanos, window.getLatencyNanos());
         }
-        if (growing || isOverloaded()) {
+        // Without arrivals a backlog is draining, although each of its responses is later than the previous one.
+        if ((growing && window.hasArrival()) || isOverloaded()) {
             lastRefusalNanos = isOverloaded() ? lastRefusalNanos : nowNanos;
             meanCost = window.getMeanCost();
             costLimit = Math.max(meanCost, computeLimit(targetNanos - maxDelayNanos, maxDelayNanos > overloadNanos));

@@ -18,6 +18,7 @@ final class ResponseWindow {
     private double logTimeoutSum;
     private boolean hasIncompleteResponse;
     private boolean hasLoneRequest;
+    private boolean hasArrival;
 
     ResponseWindow(long startNanos) {
         this.startNanos = startNanos;
@@ -32,6 +33,14 @@ final class ResponseWindow {
         logTimeoutSum += Math.log((double) Math.max(share.timeoutNanos(), MIN_TIMEOUT_NANOS));
         hasIncompleteResponse |= !complete;
         hasLoneRequest |= lone;
+    }
+
+    void recordArrival() {
+        hasArrival = true;
+    }
+
+    boolean hasArrival() {
+        return hasArrival;
     }
 
     boolean isFull() {

@@ -61,6 +61,7 @@ class AdmissionControllerTest {
             permit.release();
         }
 
+        assertThat(controller.isOverloaded()).isFalse();
         assertThat(offerLoad(500, 1000).refusedCount).isZero();
     }
 
@@ -77,7 +78,7 @@ class AdmissionControllerTest {
         }
         assertThat(controller.getLimit()).isEqualTo(1);
 
-        offerLoad(800, 2000);
+        offerLoad(50, 4000);
         assertThat(controller.getLimit()).isEqualTo(AdmissionController.MAX_REQUEST_COUNT);
     }
 
