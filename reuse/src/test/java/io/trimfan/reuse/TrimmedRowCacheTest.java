@@ -8,11 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.ColdStartRow;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.ColdStartRows;
 import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.reuse.leaf.ReuseDecoder;
 import io.trimfan.reuse.leaf.TrimmedRowCache;
@@ -127,6 +132,63 @@ class TrimmedRowCacheTest {
                 .sum();
 
         assertThat(assembledCount).isGreaterThan(1_000);
+    }
+
+    @Test
+    void repairsSucceedDespiteEvictionsAndSignatureChanges() {
+        List<Signature> signatures =
+                List.of(SIGNATURE, Signature.of(List.of(SampleRows.COUNT)), Signature.of(List.of(SampleRows.TAGS)));
+        SplittableRandom random = new SplittableRandom(1);
+        for (int request = 0; request < 900; request++) {
+            Signature signature = signatures.get(request / 100 % 3);
+            long[] ids = random.doubles(random.nextInt(1, 40))
+                    .mapToLong(exponent -> (long) Math.pow(50_000, exponent))
+                    .toArray();
+            FeatureSnapshot snapshot = createSnapshot(random.nextInt(1, 3), ids);
+            BitSet missingRows = link.sendRows(snapshot, signature, NO_ROWS).missingRows();
+
+            assertThat(link.sendRows(snapshot, signature, missingRows).missingRows().stream())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void memoryIsCommittedOnlyAsRowsArrive() {
+        try (TrimmedRowCache largeCache = new TrimmedRowCache(256 << 20, 1)) {
+            new ReuseLink(largeCache).sendRows(createRange(0, 50), SIGNATURE, selectAll(50));
+
+            assertThat(largeCache.getCommittedSize()).isBetween(1L, 64L << 20);
+        }
+    }
+
+    @Test
+    void coldStartRowsAreAlwaysInlineAndNeverCached() {
+        ColdStartRow row = new ColdStartRow(
+                SampleRows.LAYOUT.getGroup(), new RandomValues(1, 0).generateValues(SIGNATURE.getFeatures()));
+        FeatureSnapshot snapshot = new FeatureSnapshot(
+                FetchedRows.of(0, null),
+                FetchedRows.of(new long[] {1, 2}, new Row[] {null, Row.of(5, List.of())}),
+                InlineFeatures.NONE,
+                ColdStartRows.of(Catalog.of(SIGNATURE.getFeatures()).withColdStartRows(List.of(row))));
+        long startSize = cache.getCommittedSize();
+
+        assertThat(link.preparePayload(snapshot, SIGNATURE).getKeys().getUncacheableRows())
+                .isEqualTo(selectAll(2));
+        assertThat(findMissingRows(snapshot, SIGNATURE)).isEmpty();
+        assertThat(cache.getCommittedSize()).isEqualTo(startSize);
+    }
+
+    @Test
+    void overrideMakesOnlyItsReadersIneligible() {
+        FeatureSnapshot stored = createSnapshot(1, 7);
+        InlineFeatures inline = new InlineFeatures.Builder(1)
+                .addValues(SampleRows.COUNT, List.of(FeatureValue.ofLongs(SampleRows.COUNT, 3)))
+                .build();
+        FeatureSnapshot snapshot = new FeatureSnapshot(stored.user(), stored.candidates(), inline, ColdStartRows.NONE);
+
+        assertThat(link.preparePayload(snapshot, Signature.of(List.of(SampleRows.TAGS))))
+                .isNotNull();
+        assertThat(link.preparePayload(snapshot, SIGNATURE)).isNull();
     }
 
     @Test

@@ -38,7 +38,15 @@ final class ImportAssertions {
                 .model();
     }
 
+    /** Asserts that neither the CLI nor a leaf accepts {@code artifact}. */
     static void assertRefused(String artifact, String expectedMessage) {
+        assertNewFileRefused(artifact, expectedMessage);
+        assertThatExceptionOfType(TrimfanException.class)
+                .isThrownBy(() -> importText(artifact))
+                .withMessageContaining(expectedMessage);
+    }
+
+    static void assertNewFileRefused(String artifact, String expectedMessage) {
         assertThatExceptionOfType(TrimfanException.class)
                 .isThrownBy(() -> resolveText(artifact))
                 .withMessageContaining(expectedMessage);

@@ -2,6 +2,7 @@ package io.trimfan.model.importer;
 
 import static io.trimfan.model.importer.ImportAssertions.CATALOG;
 import static io.trimfan.model.importer.ImportAssertions.CTR;
+import static io.trimfan.model.importer.ImportAssertions.assertNewFileRefused;
 import static io.trimfan.model.importer.ImportAssertions.assertRefused;
 import static io.trimfan.model.importer.ImportAssertions.importText;
 import static io.trimfan.model.importer.ImportAssertions.resolveText;
@@ -120,7 +121,7 @@ class LightGbmImporterTest {
         String model = MODEL.replace("pandas_categorical:null", "parameters:\n[data: ]\n\nend of parameters");
         assertThat(resolveText(model)).isEqualTo(importText(MODEL));
         String categoricalModel = model.replace("[0:1] [0:1]", "-1:0:1 [0:1]");
-        assertRefused(categoricalModel, "Pass --category-columns=-");
+        assertNewFileRefused(categoricalModel, "Pass --category-columns=-");
         assertThat(resolveText(categoricalModel.replace("[data: ]", "[data: train.csv]")))
                 .isEqualTo(importText(MODEL));
     }
@@ -128,7 +129,7 @@ class LightGbmImporterTest {
     @Test
     void publishedVersionLoadsDespiteTruncation() {
         String truncated = MODEL.replace("pandas_categorical:null", "feature_imp");
-        assertRefused(truncated, "truncated after its trees");
+        assertNewFileRefused(truncated, "truncated after its trees");
         assertThat(importText(truncated)).isEqualTo(importText(MODEL));
     }
 
@@ -146,8 +147,11 @@ class LightGbmImporterTest {
                 .isEqualTo(InputEncoding.Numeric.IDENTITY);
         assertThat(importEncoding(model.replace("[0:1] [0:1]", "[0:1] none")))
                 .isEqualTo(InputEncoding.Numeric.IDENTITY);
-        assertRefused(model.replace("[0:1] [0:1]", "-1:0:1 [0:2]"), "--category-columns=ctr or --category-columns=-");
-        assertRefused(model.replace("[0:1] [0:1]", "-1:0:1:2 [0:2]"), "--category-columns=ctr or --category-columns=-");
+        assertNewFileRefused(MODEL.replace("null", "[[7, 9]]"), "--category-columns=ctr or");
+        assertNewFileRefused(
+                model.replace("[0:1] [0:1]", "-1:0:1 [0:2]"), "--category-columns=ctr or --category-columns=-");
+        assertNewFileRefused(
+                model.replace("[0:1] [0:1]", "-1:0:1:2 [0:2]"), "--category-columns=ctr or --category-columns=-");
     }
 
     @Test
@@ -201,7 +205,6 @@ class LightGbmImporterTest {
             left_child=-1    | left_child=0      | reachable by more than one path
             left_child=-1    | left_child=-3     | leaf index is 2
             10 20            | 10 inf            | leaf_value is Infinity
-            null             | [[7, 9]]          | --category-columns=ctr or
             null             | [[7]]             | do not fit feature_infos
             null             | [[0.5, 9], [0,1]] | feature 'ctr' has category 0.5
             """)

@@ -1,5 +1,6 @@
 package io.trimfan.model.importer;
 
+import static io.trimfan.model.importer.ImportAssertions.assertNewFileRefused;
 import static io.trimfan.model.importer.ImportAssertions.assertRefused;
 import static io.trimfan.model.importer.ImportAssertions.importText;
 import static io.trimfan.model.importer.ImportAssertions.resolveText;
@@ -49,7 +50,7 @@ class ModelImporterTest {
     @ValueSource(strings = {"bias", "link"})
     void nullSettingIsRefusedInNewFileOnly(String key) {
         String model = "{\"format\":\"linear\",\"%s\":null,\"terms\":[]}".formatted(key);
-        assertRefused(model, key + " is null");
+        assertNewFileRefused(model, key + " is null");
         assertThat(importText(model)).isEqualTo(resolveText("{\"format\":\"linear\",\"terms\":[]}"));
     }
 

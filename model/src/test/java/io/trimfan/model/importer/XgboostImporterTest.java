@@ -2,6 +2,7 @@ package io.trimfan.model.importer;
 
 import static io.trimfan.model.importer.ImportAssertions.AGE;
 import static io.trimfan.model.importer.ImportAssertions.EMBEDDING;
+import static io.trimfan.model.importer.ImportAssertions.assertNewFileRefused;
 import static io.trimfan.model.importer.ImportAssertions.assertRefused;
 import static io.trimfan.model.importer.ImportAssertions.importText;
 import static io.trimfan.model.importer.ImportAssertions.resolveText;
@@ -65,7 +66,7 @@ class XgboostImporterTest {
                 .replace("[0,1,1]", "[1,0,0,0,0]")
                 .replace("[0,0,0]", "[]");
         for (String model : List.of(aboveMax, belowMin, infinite, repeated)) {
-            assertRefused(model, "only missing values of feature 'age'");
+            assertNewFileRefused(model, "only missing values of feature 'age'");
             String nullableModel = model.replace("\"age\"", "\"ctr\"");
             assertThat(resolveText(nullableModel)).isEqualTo(importText(nullableModel));
         }

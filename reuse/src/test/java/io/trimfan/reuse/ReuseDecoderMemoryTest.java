@@ -1,0 +1,109 @@
+package io.trimfan.reuse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.management.ThreadMXBean;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.reuse.leaf.ReuseDecoder;
+import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.reuse.root.ReusePayload;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReuseDecoderMemoryTest {
+    private static final Feature EMBEDDING =
+            Feature.of("embedding", Scope.CANDIDATE, ValueType.FLOAT32).withDimension(1024);
+    private static final Signature SIGNATURE = Signature.of(List.of(EMBEDDING));
+    private static final Row ROW = Row.of(
+            1,
+            List.of(PackedGroup.of(
+                    GroupLayout.of(SIGNATURE.getGroups().getFirst()),
+                    new RandomValues(1, 0).generateValues(SIGNATURE.getFeatures()))));
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    @AutoClose
+    private final TrimmedRowCache cache = new TrimmedRowCache(1 << 20, 1);
+
+    private final ReuseDecoder decoder = new ReuseDecoder(cache);
+
+    @BeforeEach
+    void cacheRowOfEntityZero() {
+        new ReuseLink(cache).sendRows(createSnapshot(new long[1]), SIGNATURE, ReuseLink.selectAll(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {29_999, 1})
+    void allocatesNoColumnsIfRowsAreMissing(int missingRowCount) {
+        int rowCount = 30_000;
+        MemorySegment payload = createPayload(rowCount, missingRowCount);
+        long startHeapBytes = THREADS.getCurrentThreadAllocatedBytes();
+        long startDirectBytes = getDirectBytes();
+
+        ReuseDecoder.Result result = decoder.decodePayload(SIGNATURE, payload, rowCount);
+
+        assertThat(THREADS.getCurrentThreadAllocatedBytes() - startHeapBytes).isLessThan(16 << 20);
+        assertThat(getDirectBytes() - startDirectBytes).isLessThan(16 << 20);
+        assertThat(((ReuseDecoder.MissingRows) result).rows().cardinality()).isEqualTo(missingRowCount);
+    }
+
+    @Test
+    void releasesMemoryOfLargePayload() {
+        int rowCount = 15_000;
+        MemorySegment payload = createPayload(rowCount, 0);
+        long startBytes = measureLiveBytes();
+
+        long assembledSize = decodePayload(payload, rowCount).payload().byteSize();
+
+        assertThat(assembledSize).isEqualTo((long) rowCount * EMBEDDING.getValueSize());
+        // A cleaner thread frees direct memory some time after the collection.
+        await().until(() -> measureLiveBytes() - startBytes < assembledSize / 2);
+        assertThat(decodePayload(createPayload(3, 0), 3).reusedRowCount()).isEqualTo(3);
+    }
+
+    private ReuseDecoder.Assembled decodePayload(MemorySegment payload, int rowCount) {
+        return (ReuseDecoder.Assembled) decoder.decodePayload(SIGNATURE, payload, rowCount);
+    }
+
+    /** No row is inline. The last {@code missingRowCount} rows are not cached, and the others are entity 0. */
+    private MemorySegment createPayload(int rowCount, int missingRowCount) {
+        long[] ids = new long[rowCount];
+        Arrays.setAll(ids, row -> row < rowCount - missingRowCount ? 0 : row);
+        ReusePayload payload = new ReuseLink(cache).preparePayload(createSnapshot(ids), SIGNATURE);
+        return MemorySegment.ofArray(ReuseLink.writePayload(payload, new BitSet(), 0));
+    }
+
+    private static FeatureSnapshot createSnapshot(long[] ids) {
+        return SampleRows.createSnapshot(
+                ids, Collections.nCopies(ids.length, ROW).toArray(Row[]::new));
+    }
+
+    private static long getDirectBytes() {
+        return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                .mapToLong(BufferPoolMXBean::getMemoryUsed)
+                .sum();
+    }
+
+    private static long measureLiveBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() + getDirectBytes();
+    }
+}
