@@ -75,6 +75,8 @@ These were rejected by reasoning, and not built.
 
 - The closed server's ACL denied `HKEYS`, which the script that accepts a restore called. A restored shard stayed closed for good.
   The first test of that command and the independent checker both found it.
+- A primary that restarted with an intact disk was proven while still closed, and its new replication ID replaced the checkpoint that
+  its replica had reached. The checker saw 0.7 s of `FETCH_FAILED` at each such restart. The earlier checkpoint is now kept.
 - A server closes its idle connections together, so the hedge could fail like the first attempt. It is now repeated once.
 
 ## Cost

@@ -13,8 +13,6 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.ShardHistory.Comparison;
 import io.trimfan.store.ShardState.Status;
 import io.trimfan.store.ValkeyConnector.Timeouts;
-import io.trimfan.store.ValkeyNode.Checkpoint;
-import io.trimfan.store.ValkeyNode.Purpose;
 import io.trimfan.store.ValkeyTopology.Shard;
 import java.time.Duration;
 import java.util.BitSet;
@@ -233,11 +231,8 @@ final class NodeMonitor implements AutoCloseable {
 
     /** Connects ahead of the first read, and follows a standalone server's address to a new primary. */
     private void prepareConnections(ValkeyConnection connection, ServerInfo info) {
-        if (info.isPrimary()) {
-            var _ = node.getUnprovenConnection(Purpose.READ);
-            var _ = node.getUnprovenConnection(Purpose.HEDGE);
-        } else if (topology.isCluster()) {
-            var _ = node.getReplicaConnection();
+        if (info.isPrimary() || topology.isCluster()) {
+            var _ = node.connectForReads(info);
         } else {
             node.disconnectControl();
         }
@@ -287,7 +282,7 @@ final class NodeMonitor implements AutoCloseable {
             lineage = currentLineage;
             generation = GENERATIONS.incrementAndGet();
         }
-        node.updateCheckpoint(new Checkpoint(info, requestNanos));
+        node.getCheckpoints().recordPoll(info, requestNanos);
         return new Proof(Status.PROVEN, "", info, List.of(), generation, requestNanos);
     }
 

@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.store.ClusterView.Member;
 import io.trimfan.store.ShardHistory.RecordedCommit;
-import io.trimfan.store.ValkeyNode.Checkpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,7 +116,7 @@ final class ReplicationWaiter {
                 if (primaryId == null
                         || awaitSuccess(
                                 server.topology().getWitnesses().confirmPrimary(primaryId), ReadLimiter.TIMEOUT)) {
-                    server.node().updateCheckpoint(new Checkpoint(info, requestNanos));
+                    server.node().getCheckpoints().recordCommit(info, requestNanos);
                     return new Outcome(null, primaryId);
                 }
                 Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);

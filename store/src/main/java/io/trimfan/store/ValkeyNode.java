@@ -10,9 +10,7 @@ import io.trimfan.store.NodeMonitor.Proof;
 import io.trimfan.store.ShardState.Status;
 import io.trimfan.store.ValkeyConnector.Timeouts;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The connections to one address. Rows pass only through those to a server run that is proven. Thread-safe. */
 final class ValkeyNode implements AutoCloseable {
@@ -23,18 +21,15 @@ final class ValkeyNode implements AutoCloseable {
         WRITE
     }
 
-    /** A replica that has reached {@code primary} has every write that was acknowledged before {@code requestNanos}. */
-    record Checkpoint(ServerInfo primary, long requestNanos) {}
-
     private final HostAndPort address;
     private final ReconnectingConnection controlConnection;
     private final ReconnectingConnection readConnection;
     private final ReconnectingConnection hedgeConnection;
     private final ReconnectingConnection writeConnection;
     private final ReconnectingConnection replicaConnection;
-    private final AtomicReference<@Nullable Checkpoint> checkpoint = new AtomicReference<>();
     private final ReplicationWaiter.LagTimer lagTimer = new ReplicationWaiter.LagTimer();
     private final ReadWindow readWindow = new ReadWindow();
+    private final Checkpoints checkpoints = new Checkpoints();
     private final NodeMonitor monitor;
 
     ValkeyNode(HostAndPort address, ValkeyTopology topology) {
@@ -78,6 +73,13 @@ final class ValkeyNode implements AutoCloseable {
     /** Returns a connection on which a cluster's replica answers for its primary. */
     CompletableFuture<ValkeyConnection> getReplicaConnection() {
         return replicaConnection.getConnection();
+    }
+
+    /** Opens the connections on which a server with the role in {@code info} is read. */
+    CompletableFuture<?> connectForReads(ServerInfo info) {
+        return info.isPrimary()
+                ? CompletableFuture.allOf(readConnection.getConnection(), hedgeConnection.getConnection())
+                : replicaConnection.getConnection();
     }
 
     /** Returns a connection to whichever server has the address. */
@@ -135,19 +137,8 @@ final class ValkeyNode implements AutoCloseable {
         controlConnection.disconnect();
     }
 
-    @Nullable
-    Checkpoint getCheckpoint() {
-        return checkpoint.get();
-    }
-
-    /** A writer also calls this, so no replica that lacks this process's own writes is read. */
-    void updateCheckpoint(Checkpoint next) {
-        checkpoint.updateAndGet(current -> {
-            boolean isOlder = current != null
-                    && current.primary.hasReached(next.primary)
-                    && !next.primary.hasReached(current.primary);
-            return isOlder ? current : next;
-        });
+    Checkpoints getCheckpoints() {
+        return checkpoints;
     }
 
     @Override

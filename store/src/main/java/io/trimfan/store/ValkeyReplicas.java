@@ -3,7 +3,7 @@ package io.trimfan.store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
-import io.trimfan.store.ValkeyNode.Checkpoint;
+import io.trimfan.store.Checkpoints.Checkpoint;
 import io.trimfan.store.ValkeyRead.Batch;
 import io.trimfan.store.ValkeyTopology.Shard;
 import java.util.ArrayList;
@@ -12,12 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 
-/**
- * Reads from a cluster's replicas with a proven bound on their lag. Thread-safe.
- *
- * <p>A checkpoint is a primary's replication offset at a known time. A replica that has reached that offset has every
- * write that was acknowledged before that time. Only this process's clock is involved. See journal/store-replicas.md.
- */
+/** Reads from a cluster's replicas with a proven bound on their lag. Thread-safe. See journal/store-replicas.md. */
 final class ValkeyReplicas {
     private static final int MAX_PENDING_READS = 1024;
 
@@ -59,7 +54,7 @@ final class ValkeyReplicas {
 
     private static CompletableFuture<List<FallbackRow<byte[]>>> readReplica(
             Shard shard, ValkeyRead read, List<Integer> indexes) {
-        Checkpoint checkpoint = shard.primary().getCheckpoint();
+        List<Checkpoint> checkpoints = shard.primary().getCheckpoints().getLatest();
         List<Replica> replicas = new ArrayList<>();
         for (ValkeyNode node : shard.replicas()) {
             CompletableFuture<ValkeyConnection> connection = node.getReplicaConnection();
@@ -67,11 +62,11 @@ final class ValkeyReplicas {
                 replicas.add(new Replica(node, connection.resultNow()));
             }
         }
-        if (checkpoint == null || replicas.isEmpty()) {
+        if (checkpoints.isEmpty() || replicas.isEmpty()) {
             return completedFuture(List.of());
         }
         Replica replica = replicas.get(ThreadLocalRandom.current().nextInt(replicas.size()));
-        long checkpointAgeNanos = System.nanoTime() - checkpoint.requestNanos();
+        long startNanos = System.nanoTime();
         CompletableFuture<ServerInfo> info = replica.connection.fetchReplicationInfo();
         return read.readServer(replica.connection, indexes)
                 .thenCompose(_ -> info)
@@ -85,10 +80,11 @@ final class ValkeyReplicas {
                                         ? collectRows(read, indexes, 0)
                                         : List.of());
                     }
-                    return completedFuture(
-                            replicaInfo.hasReached(checkpoint.primary())
-                                    ? collectRows(read, indexes, checkpointAgeNanos)
-                                    : List.of());
+                    return completedFuture(checkpoints.stream()
+                            .filter(checkpoint -> replicaInfo.hasReached(checkpoint.primary()))
+                            .findFirst()
+                            .map(checkpoint -> collectRows(read, indexes, startNanos - checkpoint.requestNanos()))
+                            .orElse(List.of()));
                 });
     }
 

@@ -82,7 +82,7 @@ public final class ValkeyTopology implements AutoCloseable {
             } else {
                 topology.addStandaloneServer();
             }
-            StoreFutures.awaitSuccess(topology.pollAllNodes(), START_TIMEOUT);
+            StoreFutures.awaitSuccess(topology.connectAllNodes(), START_TIMEOUT);
             return topology;
         } catch (RuntimeException e) {
             connector.close();
@@ -301,6 +301,16 @@ public final class ValkeyTopology implements AutoCloseable {
                 "no server of the feature store has all of hash slot %d; 'valkey-cli --cluster fix' completes an"
                         + " interrupted migration",
                 slot);
+    }
+
+    private CompletableFuture<Void> connectAllNodes() {
+        return StoreFutures.combineAll(routes.nodes.values().stream()
+                .map(node -> node.getMonitor().requestPoll().thenCompose(proof -> {
+                    ServerInfo info = proof.info();
+                    return info == null || (!cluster && !info.isPrimary())
+                            ? CompletableFuture.completedFuture(null)
+                            : node.connectForReads(info);
+                })));
     }
 
     /** Completes when every server has been polled again. */

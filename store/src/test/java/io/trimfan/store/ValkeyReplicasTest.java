@@ -12,6 +12,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
+import io.trimfan.store.ShardState.Status;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -88,6 +89,28 @@ class ValkeyReplicasTest extends ValkeyReplicaFixture {
                 .untilAsserted(() -> assertThat(fetchFallbackRows(REPLICATED_IDS[0]))
                         .extracting(answer -> answer.row().getRevision())
                         .containsExactly(revision));
+    }
+
+    @Test
+    void replicaAnswersForRestartedPrimaryThatIsStillClosed() throws IOException {
+        String runId = getFirstShard().runId();
+        primary.killProcess();
+        primary.addArguments("--user default on nopass ~* " + NodeGuard.CLOSED_RULES);
+        primary.startProcess();
+        await().atMost(ValkeyServer.TIMEOUT)
+                .until(
+                        this::getFirstShard,
+                        shard -> shard.status() == Status.PROVEN
+                                && !shard.runId().equals(runId));
+
+        assertThat(fetchFallbackRows(REPLICATED_IDS)).hasSameSizeAs(REPLICATED_IDS);
+    }
+
+    private ShardState getFirstShard() {
+        return store.getShardStates().stream()
+                .filter(shard -> shard.slots().get(0))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

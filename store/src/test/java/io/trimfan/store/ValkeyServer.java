@@ -69,6 +69,11 @@ final class ValkeyServer implements AutoCloseable {
         return "valkey://127.0.0.1:" + port;
     }
 
+    /** Takes effect at the next start. */
+    void addArguments(String arguments) {
+        command.addAll(Splitter.on(' ').splitToList(arguments));
+    }
+
     void startProcess() throws IOException {
         process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
