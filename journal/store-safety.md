@@ -78,6 +78,8 @@ These were rejected by reasoning, and not built.
 - A primary that restarted with an intact disk was proven while still closed, and its new replication ID replaced the checkpoint that
   its replica had reached. The checker saw 0.7 s of `FETCH_FAILED` at each such restart. The earlier checkpoint is now kept.
 - A server closes its idle connections together, so the hedge could fail like the first attempt. It is now repeated once.
+  On a busy machine, closing all connections 50 times a second also hit handshakes, and five polls in a row. More attempts were
+  the wrong fix: a poll that loses its connection now leaves the proof as it is.
 
 ## Cost
 

@@ -154,13 +154,13 @@ final class NodeMonitor implements AutoCloseable {
             }
             long startNanos = System.nanoTime();
             pollStartNanos = startNanos;
-            updateProof(pollWithRetry(requested, startNanos));
+            Proof outcome = renewProof(requested, startNanos);
             pollStartNanos = null;
-            result.complete(proof);
+            result.complete(outcome);
 
             Uninterruptibles.sleepUninterruptibly(MIN_POLL_INTERVAL);
             // A server that restarts is read again within a fifth of the interval.
-            Duration interval = proof.info == null ? POLL_INTERVAL.dividedBy(5) : POLL_INTERVAL;
+            Duration interval = outcome.info == null ? POLL_INTERVAL.dividedBy(5) : POLL_INTERVAL;
             if (Uninterruptibles.tryAcquireUninterruptibly(pollRequests, interval)) {
                 pollRequests.release();
             }
@@ -168,19 +168,29 @@ final class NodeMonitor implements AutoCloseable {
         requestPoll().complete(createFailure("the feature store's connection is closed", System.nanoTime()));
     }
 
+    private Proof renewProof(boolean requested, long startNanos) {
+        try {
+            updateProof(pollWithRetry(requested));
+            return proof;
+        } catch (RuntimeException e) {
+            Proof failure = createFailure(StoreFutures.translateFailure(e).getMessage(), startNanos);
+            // A closed connection says nothing about the server, so its proof holds until it expires.
+            if (proof.status != Status.PROVEN || !ValkeyConnection.isConnectionLoss(e)) {
+                updateProof(failure);
+            }
+            return failure;
+        }
+    }
+
     /** The first attempt may find its connection closed, or a slot moved. */
-    private Proof pollWithRetry(boolean requested, long startNanos) {
+    private Proof pollWithRetry(boolean requested) {
         try {
             return pollServer(requested);
-        } catch (RuntimeException firstFailure) {
-            if (ValkeyConnection.isConnectionLoss(firstFailure)) {
+        } catch (RuntimeException e) {
+            if (ValkeyConnection.isConnectionLoss(e)) {
                 node.disconnectControl();
             }
-            try {
-                return pollServer(true);
-            } catch (RuntimeException e) {
-                return createFailure(StoreFutures.translateFailure(e).getMessage(), startNanos);
-            }
+            return pollServer(true);
         }
     }
 

@@ -4,10 +4,13 @@ import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.lettuce.core.RedisChannelHandler;
 import io.lettuce.core.RedisCommandExecutionException;
+import io.lettuce.core.RedisCommandTimeoutException;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.api.async.RedisAsyncCommands;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -69,11 +72,25 @@ final class ValkeyConnection implements AutoCloseable {
                 .toCompletableFuture();
     }
 
-    /** Whether a command failed because its connection had closed, which {@link #isOpen} may not show yet. */
+    /** Whether an operation failed because its connection had closed, which {@link #isOpen} may not show yet. */
     static boolean isConnectionLoss(Throwable failure) {
-        Throwable cause = Throwables.getRootCause(failure);
-        return cause instanceof IOException
-                || (cause instanceof RedisException && !(cause instanceof RedisCommandExecutionException));
+        return switch (Throwables.getRootCause(failure)) {
+            case ConnectException _,
+                    UnknownHostException _,
+                    RedisCommandExecutionException _,
+                    RedisCommandTimeoutException _ -> false;
+            case IOException _, RedisException _ -> true;
+            default -> false;
+        };
+    }
+
+    /** Closes this connection before the result fails, if {@code reply} shows that it is lost. */
+    <T> CompletableFuture<T> closeOnLoss(CompletableFuture<T> reply) {
+        return reply.whenComplete((_, failure) -> {
+            if (failure != null && isConnectionLoss(failure)) {
+                close();
+            }
+        });
     }
 
     boolean isOpen() {

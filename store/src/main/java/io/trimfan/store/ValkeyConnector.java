@@ -34,6 +34,7 @@ final class ValkeyConnector implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
     private static final int THREAD_COUNT = 2;
+    private static final int MAX_ATTEMPT_COUNT = 3;
 
     /** When a connection closes by itself. */
     enum Timeouts {
@@ -83,20 +84,28 @@ final class ValkeyConnector implements AutoCloseable {
         if (!password.isEmpty()) {
             builder.withAuthentication(uri.username() == null ? "default" : uri.username(), password);
         }
-        return getClient(timeouts)
-                .connectAsync(ByteArrayCodec.INSTANCE, builder.build())
+        return connectServer(getClient(timeouts), address, builder.build(), 1).exceptionally(failure -> {
+            String cause = StoreFutures.describeCause(failure);
+            throw new TrimfanException(
+                    Code.UNAVAILABLE,
+                    failure,
+                    "cannot connect to the feature store at %s (%s)%s",
+                    address,
+                    cause,
+                    cause.startsWith("NOPERM") ? "; its user needs '~trimfan:* +@all -@dangerous +info'" : "");
+        });
+    }
+
+    /** A server or a proxy that closes its connections also closes those that are in their handshake. */
+    private static CompletableFuture<ValkeyConnection> connectServer(
+            RedisClient client, HostAndPort address, RedisURI serverUri, int attemptCount) {
+        return client.connectAsync(ByteArrayCodec.INSTANCE, serverUri)
                 .toCompletableFuture()
                 .thenCompose(channel -> identifyServer(address, channel))
-                .exceptionally(failure -> {
-                    String cause = StoreFutures.describeCause(failure);
-                    throw new TrimfanException(
-                            Code.UNAVAILABLE,
-                            failure,
-                            "cannot connect to the feature store at %s (%s)%s",
-                            address,
-                            cause,
-                            cause.startsWith("NOPERM") ? "; its user needs '~trimfan:* +@all -@dangerous +info'" : "");
-                });
+                .exceptionallyCompose(
+                        failure -> attemptCount < MAX_ATTEMPT_COUNT && ValkeyConnection.isConnectionLoss(failure)
+                                ? connectServer(client, address, serverUri, attemptCount + 1)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private static CompletableFuture<ValkeyConnection> identifyServer(

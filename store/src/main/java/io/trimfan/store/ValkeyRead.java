@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,9 +41,6 @@ final class ValkeyRead {
     private static final int KEYS_PER_MGET = 16;
 
     private static final int MAX_REDIRECTION_COUNT = 5;
-
-    /** Lettuce can fail a command just before it marks the connection as closed. */
-    private static final Duration RECONNECT_DELAY = Duration.ofMillis(2);
 
     /** The read of the IDs at {@code indexes} from one shard, or from none if their slot has no server. */
     record Batch(@Nullable Shard shard, List<Integer> indexes, CompletableFuture<Void> result) {}
@@ -180,10 +176,7 @@ final class ValkeyRead {
         }
         // A server that closes its idle connections fails the first attempt and the hedge alike.
         CompletableFuture<Void> result = read.get();
-        return result.exceptionallyComposeAsync(
-                failure -> ValkeyConnection.isConnectionLoss(failure) ? read.get() : result,
-                CompletableFuture.delayedExecutor(
-                        RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread));
+        return result.exceptionallyCompose(failure -> ValkeyConnection.isConnectionLoss(failure) ? read.get() : result);
     }
 
     private CompletableFuture<Void> readPrimary(
@@ -193,7 +186,7 @@ final class ValkeyRead {
                 return readStandaloneServer(node, connection, indexes);
             }
             List<AsyncCommand<byte[], byte[], ?>> commands = sendCommands(connection, indexes, asking);
-            return combineReplies(commands).exceptionallyCompose(failure -> {
+            return connection.closeOnLoss(combineReplies(commands)).exceptionallyCompose(failure -> {
                 node.invalidateView();
                 return redirectionCount == MAX_REDIRECTION_COUNT || byteCount.get() > MAX_BYTES
                         ? failedFuture(failure)
@@ -210,7 +203,7 @@ final class ValkeyRead {
         var role = new AsyncCommand<>(new Command<>(CommandType.HELLO, new PrimaryRoleOutput()));
         commands.add(role);
         connection.getChannel().dispatch(commands);
-        return combineReplies(commands).thenRun(() -> {
+        return connection.closeOnLoss(combineReplies(commands)).thenRun(() -> {
             if (!role.resultNow()) {
                 node.invalidateView();
                 throw new TrimfanException(

@@ -139,7 +139,7 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
 
     @Test
     void closingIdleConnectionsFailsNoOperation() throws IOException {
-        for (int round = 0; round < 20; round++) {
+        for (int round = 0; round < 100; round++) {
             long revision = writeRow(1);
             primary.runCommand("CLIENT KILL TYPE normal");
             assertThat(fetchRevision(1)).isEqualTo(revision);
