@@ -99,6 +99,21 @@ class CacheMirrorTest {
     }
 
     @Test
+    void repairDoesNotLowerTheEstimateOfUnknownHits() {
+        otherRoot.sendUnknownRows(createRange(0, 100), SIGNATURE).applyAnswer();
+        ReuseLink.Exchange probe =
+                root.sendRows(createRange(0, 120), SIGNATURE, new BitSet()).applyAnswer();
+        CacheMirror mirror = root.getMirror(SIGNATURE);
+        double afterProbe = mirror.getUnknownHitCount();
+
+        mirror.recordRepair(root.preparePayload(createRange(0, 120), SIGNATURE).getKeys(), probe.missingRows())
+                .applyAnswer(probe.report(), new BitSet());
+
+        assertThat(mirror.getUnknownHitCount()).isPositive().isEqualTo(afterProbe);
+        assertThat(mirror.findUnknownRows(createKeys()).stream()).isEmpty();
+    }
+
+    @Test
     void valuesAreNeededUntilEveryActiveLeafHoldsTheRow() {
         assertThat(root.mirrors.isRowNeeded(3, 1)).isTrue();
         root.sendUnknownRows(createRange(0, 10), SIGNATURE).applyAnswer();

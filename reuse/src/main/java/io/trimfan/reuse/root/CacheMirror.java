@@ -49,7 +49,13 @@ public final class CacheMirror {
 
     /** Starts the record of a frame that has {@code inlineRows}, and only the hashes of the other rows. */
     public SentRows recordFrame(RowKeys keys, BitSet unknownRows, BitSet inlineRows) {
-        return new SentRows(this, keys.getHashes(), keys.getUncacheableRows(), unknownRows, inlineRows, position);
+        return new SentRows(
+                this, keys.getHashes(), keys.getUncacheableRows(), unknownRows, inlineRows, position, false);
+    }
+
+    /** Like {@link #recordFrame}, for a frame with the rows that the leaf has just named as missing. */
+    public SentRows recordRepair(RowKeys keys, BitSet inlineRows) {
+        return new SentRows(this, keys.getHashes(), keys.getUncacheableRows(), inlineRows, inlineRows, position, true);
     }
 
     synchronized void applyAnswer(SentRows sent, CacheReport report, BitSet missingRows) {
@@ -63,7 +69,10 @@ public final class CacheMirror {
         BitSet heldRows = (BitSet) sent.unknownRows().clone();
         heldRows.andNot(sent.inlineRows());
         heldRows.andNot(missingRows);
-        unknownHitCount += SAMPLE_WEIGHT * (heldRows.cardinality() + report.duplicateRowCount() - unknownHitCount);
+        // A repair has no unknown rows that the leaf could hold, so it says nothing about their number.
+        if (!sent.repair()) {
+            unknownHitCount += SAMPLE_WEIGHT * (heldRows.cardinality() + report.duplicateRowCount() - unknownHitCount);
+        }
         if (bit == NO_BIT) {
             return;
         }

@@ -46,6 +46,11 @@ public final class ReusePayload {
         return sharedColumns.length + Math.round((inlineRowSize - trimmer.getOverheadSize()) * keys.getRowCount());
     }
 
+    /** Like {@link #estimateRequiredBytes()}, but exact for {@code inlineRows}, so that an estimate never pays for their bytes. */
+    public long estimateRequiredBytes(BitSet inlineRows) {
+        return Math.max(0, estimateRequiredBytes() + getSize(inlineRows) - estimateSize(inlineRows.cardinality()));
+    }
+
     /** Estimates {@link #getSize} without the rows' values. */
     public long estimateSize(double inlineCount) {
         return getEmptySize() + Math.round(inlineCount * (inlineRowSize - ReuseFormat.HASH_SIZE));

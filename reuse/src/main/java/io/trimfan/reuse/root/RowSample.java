@@ -20,22 +20,27 @@ final class RowSample {
         int[] sizes = new int[projection.getRowCount()];
         long totalSize = 0;
         for (int row = 0; row < sizes.length; row++) {
-            sizes[row] = snapshot.getCandidateSize(projection.getCandidateIndex(row));
+            // Equal sizes select every row of a small projection.
+            sizes[row] = sizes.length <= MAX_COUNT ? 1 : snapshot.getCandidateSize(projection.getCandidateIndex(row));
             totalSize += sizes[row];
         }
-        long shareSize = 0;
+        // Systematic sampling: a row is selected for each share whose middle it contains, or the next row with values
+        // is.
+        double shareSize = (double) totalSize / Math.min(MAX_COUNT, sizes.length);
+        long endOffset = 0;
+        int assignedCount = 0;
+        int lastRowWithValues = -1;
         for (int row = 0; row < sizes.length; row++) {
-            shareSize += sizes[row];
-            if ((shareSize * MAX_COUNT >= totalSize || sizes.length - row <= MAX_COUNT - count)
-                    && count < MAX_COUNT
-                    && snapshot.candidates().hasValues(projection.getCandidateIndex(row))) {
-                rows[count] = row;
-                weights[count++] = (double) shareSize / sizes[row];
-                shareSize = 0;
+            endOffset += sizes[row];
+            if (snapshot.candidates().hasValues(projection.getCandidateIndex(row))) {
+                lastRowWithValues = row;
             }
-        }
-        if (count > 0) {
-            weights[count - 1] += (double) shareSize / sizes[rows[count - 1]];
+            int shareCount = (int) (endOffset / shareSize + 0.5) - assignedCount;
+            if (shareCount > 0 && lastRowWithValues >= 0 && (lastRowWithValues == row || row == sizes.length - 1)) {
+                rows[count] = lastRowWithValues;
+                weights[count++] = shareCount * shareSize / sizes[lastRowWithValues];
+                assignedCount += shareCount;
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.BitSet;
  * the deadline still teaches it.
  *
  * @param position the journal position that the frame asks for
+ * @param repair whether the frame follows an answer that named missing rows
  */
 @SuppressWarnings("ArrayRecordComponent") // A list would box every hash; instances are never compared.
 public record SentRows(
@@ -16,7 +17,8 @@ public record SentRows(
         BitSet uncacheableRows,
         BitSet unknownRows,
         BitSet inlineRows,
-        long position) {
+        long position,
+        boolean repair) {
     /** {@code missingRows} is empty if the leaf has scored the frame. */
     public void applyAnswer(CacheReport report, BitSet missingRows) {
         mirror.applyAnswer(this, report, missingRows);

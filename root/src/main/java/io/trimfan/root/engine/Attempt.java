@@ -6,6 +6,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.root.metrics.AttemptKind;
+import io.trimfan.root.metrics.LoadOutcome;
 import io.trimfan.root.replica.AttemptListener;
 import io.trimfan.root.replica.ByteBudget;
 import io.trimfan.root.replica.LeafConnection;
@@ -24,7 +25,7 @@ final class Attempt implements AttemptListener {
         void onSignatureMismatch(Attempt attempt, Signature requiredSignature);
 
         /** The snapshot lacks values that the leaf needs, and the store did not supply them. */
-        void onValuesUnavailable();
+        void onValuesUnavailable(LoadOutcome outcome);
 
         void onFailure(Reason reason);
     }
@@ -142,13 +143,14 @@ final class Attempt implements AttemptListener {
         }
     }
 
-    private void resumeSend(boolean loaded) {
+    private void resumeSend(LoadOutcome outcome) {
         if (!pending) {
             return;
         }
-        if (!loaded) {
+        context.engine().metrics().recordValueLoad(outcome);
+        if (outcome != LoadOutcome.LOADED) {
             pending = false;
-            listener.onValuesUnavailable();
+            listener.onValuesUnavailable(outcome);
         } else if (connection.getAnnouncement() == null) {
             onFailure(Reason.UNAVAILABLE);
         } else {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.root.metrics.AttemptKind;
+import io.trimfan.root.metrics.LoadOutcome;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.replica.ReplicaSet;
 import io.trimfan.root.scoring.MissingPartition;
@@ -151,9 +152,10 @@ final class PartitionCall implements Attempt.Listener {
                 resendCount == MAX_RESEND_COUNT);
     }
 
+    // Any other pending attempt is late. It is still the better chance if the store has failed.
     @Override
-    public void onValuesUnavailable() {
-        if (findLatestPendingAttempt() == null) {
+    public void onValuesUnavailable(LoadOutcome outcome) {
+        if (outcome == LoadOutcome.CHANGED || findLatestPendingAttempt() == null) {
             listener.requestRestart();
             failIfIdle(Reason.DEADLINE_EXCEEDED);
         }

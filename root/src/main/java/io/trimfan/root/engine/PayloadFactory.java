@@ -6,6 +6,7 @@ import io.trimfan.core.snapshot.Projection;
 import io.trimfan.reuse.root.ReusePayload;
 import io.trimfan.reuse.root.SentRows;
 import io.trimfan.transport.Payload;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,11 @@ final class PayloadFactory {
         return projectSnapshot(signature).readsStoredCandidates();
     }
 
+    /** Whether any candidate has every feature of {@code signature}. */
+    boolean hasRows(Signature signature) {
+        return projectSnapshot(signature).getRowCount() > 0;
+    }
+
     PayloadContent describeColumns(Signature signature) {
         return columnContents.computeIfAbsent(signature, _ -> {
             Projection projection = projectSnapshot(signature);
@@ -52,10 +58,10 @@ final class PayloadFactory {
     }
 
     /** The content's size is an estimate, which needs no transposition. */
-    PayloadContent describeRows(Signature signature, ReusePayload rows) {
+    PayloadContent describeRows(Signature signature, ReusePayload rows, BitSet inlineRows) {
         return new PayloadContent(
                 rows.getKeys().getRowCount(),
-                Payload.checkSize(rows.estimateRequiredBytes()),
+                Payload.checkSize(rows.estimateRequiredBytes(inlineRows)),
                 projectSnapshot(signature).getUnscored());
     }
 

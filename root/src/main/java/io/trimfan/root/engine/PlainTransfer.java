@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 record PlainTransfer(Signature signature, @Nullable Signature union) implements Transfer {
     @Override
     public BitSet findCandidatesToLoad(PayloadFactory payloads) {
-        return union != null || signature.readsScope(Scope.CANDIDATE)
+        return (union != null || signature.readsScope(Scope.CANDIDATE)) && payloads.hasRows(signature)
                 ? payloads.getSnapshot().candidates().findRowsWithoutValues()
                 : new BitSet(0);
     }

@@ -30,8 +30,13 @@ record ReuseTransfer(
     @Override
     public Body buildBody(PayloadFactory payloads) {
         ReusePayload rows = requireNonNull(payloads.findReusePayload(signature));
-        SentRows sentRows = mirror.recordFrame(rows.getKeys(), unknownRows, inlineRows);
+        SentRows sentRows = repair
+                ? mirror.recordRepair(rows.getKeys(), inlineRows)
+                : mirror.recordFrame(rows.getKeys(), unknownRows, inlineRows);
         return new Body(
-                payloads.buildRows(rows, sentRows), signature, payloads.describeRows(signature, rows), sentRows);
+                payloads.buildRows(rows, sentRows),
+                signature,
+                payloads.describeRows(signature, rows, inlineRows),
+                sentRows);
     }
 }

@@ -27,6 +27,8 @@ final class TransferPolicy {
     /** An inline row's key and size may add at most this share to its values. */
     private static final double MAX_MISS_RATIO = 1.33;
 
+    /** In a leaf's cache, a sparse value takes up to 3 times its size, and one frame's rows must stay within the frame limit. */
+    private static final int MAX_REQUIRED_BYTES = Frame.MAX_BODY_LENGTH / 4;
     /** A second exchange costs the first frame's bytes again, and about as much in time. */
     private static final int PROBE_COST_FACTOR = 3;
 
@@ -98,7 +100,7 @@ final class TransferPolicy {
         }
         int requiredBytes = Ints.saturatedCast(rows.estimateRequiredBytes());
         long minSize = rows.estimateSize(0);
-        if (requiredBytes > Frame.MAX_BODY_LENGTH / MAX_MISS_RATIO
+        if (requiredBytes > MAX_REQUIRED_BYTES
                 || minSize > MAX_HIT_RATIO * requiredBytes
                 || rows.estimateSize(rows.getKeys().getRowCount()) > MAX_MISS_RATIO * requiredBytes) {
             return null;

@@ -6,6 +6,7 @@ import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.root.fetch.ValueDemand;
+import io.trimfan.root.metrics.LoadOutcome;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,17 +18,12 @@ import java.util.function.Consumer;
  * at about the same time share one fetch.
  */
 final class ValueLoader {
-    /** Receives whether the values are now in the snapshot. They are not if the fetch failed, or if a row has changed since. */
-    interface Callback {
-        void onLoaded(boolean succeeded);
-    }
-
     private final RowCache rowCache;
     private final Lane lane;
     private final FanOutInput input;
     private final PayloadFactory payloads;
     private final BitSet requestedCandidates = new BitSet(0);
-    private final List<Callback> callbacks = new ArrayList<>(0);
+    private final List<Consumer<LoadOutcome>> callbacks = new ArrayList<>(0);
     private final Consumer<Runnable> stepRunner;
 
     /** {@code stepRunner} runs each asynchronous step, unless the fan-out has ended. */
@@ -40,7 +36,7 @@ final class ValueLoader {
         this.stepRunner = stepRunner;
     }
 
-    void loadValues(BitSet candidates, Callback callback) {
+    void loadValues(BitSet candidates, Consumer<LoadOutcome> callback) {
         if (callbacks.isEmpty()) {
             lane.scheduler().execute(() -> stepRunner.accept(this::startFetch));
         }
@@ -50,7 +46,7 @@ final class ValueLoader {
 
     private void startFetch() {
         int[] indexes = requestedCandidates.stream().toArray();
-        List<Callback> waiting = List.copyOf(callbacks);
+        List<Consumer<LoadOutcome>> waiting = List.copyOf(callbacks);
         requestedCandidates.clear();
         callbacks.clear();
         long[] candidateIds = payloads.getSnapshot().candidates().ids();
@@ -66,13 +62,16 @@ final class ValueLoader {
                 () -> stepRunner.accept(() -> finishFetch(indexes, lookup.collectRows(), waiting)));
     }
 
-    private void finishFetch(int[] indexes, FetchedRows loaded, List<Callback> waiting) {
+    private void finishFetch(int[] indexes, FetchedRows loaded, List<Consumer<LoadOutcome>> waiting) {
         FeatureSnapshot snapshot = payloads.getSnapshot();
         FetchedRows merged = snapshot.candidates().mergeValues(indexes, loaded);
         if (merged != null) {
             payloads.replaceSnapshot(
                     new FeatureSnapshot(snapshot.user(), merged, snapshot.inline(), snapshot.coldStart()));
         }
-        waiting.forEach(callback -> callback.onLoaded(merged != null));
+        LoadOutcome outcome = merged != null
+                ? LoadOutcome.LOADED
+                : loaded.failedIndexes().isEmpty() ? LoadOutcome.CHANGED : LoadOutcome.FAILED;
+        waiting.forEach(callback -> callback.accept(outcome));
     }
 }

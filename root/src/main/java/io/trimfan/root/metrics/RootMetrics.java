@@ -35,6 +35,7 @@ public final class RootMetrics {
     private final Map<Stage, Timer> stageTimers;
     private final Map<MissingPartition.Reason, Counter> missingPartitions;
     private final Map<RejectionReason, Counter> rejections;
+    private final Map<LoadOutcome, Counter> valueLoads;
     private final Counter signatureMismatches;
     private final Counter requests;
     private final Counter completeResponses;
@@ -60,6 +61,9 @@ public final class RootMetrics {
         missingPartitions = createCounters(
                 registry, "trimfan.root.missing.partitions", Tags.empty(), MissingPartition.Reason.class);
         rejections = createCounters(registry, "trimfan.root.rejections", Tags.empty(), RejectionReason.class);
+        valueLoads = Maps.toMap(
+                EnumSet.allOf(LoadOutcome.class),
+                outcome -> registry.counter("trimfan.root.value.loads", "outcome", outcome.name()));
         signatureMismatches = registry.counter("trimfan.root.rejections", "reason", "SIGNATURE_MISMATCH");
         requests = registry.counter("trimfan.root.responses");
         completeResponses = registry.counter("trimfan.root.complete.responses");
@@ -113,6 +117,11 @@ public final class RootMetrics {
         if (repaired) {
             repairedReplies.increment();
         }
+    }
+
+    /** Counts a frame that had to wait for a second fetch. */
+    public void recordValueLoad(LoadOutcome outcome) {
+        requireNonNull(valueLoads.get(outcome)).increment();
     }
 
     public void recordRefusal() {

@@ -3,6 +3,7 @@ package io.trimfan.systemtest.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.catalog.ColdStartRow;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.column.RandomValues;
@@ -32,6 +33,7 @@ final class CheckedRequest {
     private final SimulatedCluster cluster;
     private final ScoreQuery query;
     private final List<String> expectedPartitions;
+    private final List<ColdStartRow> coldStartRows;
     private final Map<Feature, List<FeatureValue>> inlineValues = new LinkedHashMap<>();
 
     CheckedRequest(SimulatedCluster cluster, Duration timeout) {
@@ -42,18 +44,33 @@ final class CheckedRequest {
     }
 
     CheckedRequest(SimulatedCluster cluster, Duration timeout, int candidateCount) {
+        // The highest ID is not in the store.
+        this(
+                cluster,
+                timeout,
+                cluster.random
+                        .longs(candidateCount, 0, SimulatedStore.ENTITY_COUNT + 1)
+                        .toArray(),
+                List.of(),
+                false);
+    }
+
+    /** {@code overriddenFeatures} are stored ones, for which the request has inline values. */
+    CheckedRequest(
+            SimulatedCluster cluster,
+            Duration timeout,
+            long[] candidateIds,
+            List<Feature> overriddenFeatures,
+            boolean keepsValues) {
         this.cluster = cluster;
         RandomGenerator random = cluster.random;
         ClusterState state = cluster.registry.getState();
         expectedPartitions = state.topology().partitions();
-
-        // The highest ID is not in the store.
-        long[] candidateIds =
-                random.longs(candidateCount, 0, SimulatedStore.ENTITY_COUNT + 1).toArray();
+        coldStartRows = state.catalog().getColdStartRows();
         RandomValues values = new RandomValues(random.nextLong(), 0);
         InlineFeatures.Builder inline = new InlineFeatures.Builder(candidateIds.length);
         for (Feature feature : state.catalog().getFeatures()) {
-            if (!feature.scope().isStored()) {
+            if (!feature.scope().isStored() || overriddenFeatures.contains(feature)) {
                 inlineValues.put(
                         feature,
                         Stream.generate(() -> values.generateValue(feature))
@@ -68,7 +85,8 @@ final class CheckedRequest {
                 inline.build(),
                 timeout,
                 List.of(),
-                List.of());
+                List.of(),
+                keepsValues);
     }
 
     /** Whether every partition scored every candidate that is in the store. */
@@ -95,6 +113,34 @@ final class CheckedRequest {
                     .isEqualTo(cluster.registry.getState().topology().findModel(partition.partition()));
             checkScores(partition, result.snapshot());
         }
+        for (int index = 0; query.keepsValues() && index < query.candidateIds().length; index++) {
+            assertThat(result.snapshot().toValues(index)).isEqualTo(collectValues(result.snapshot(), index));
+        }
+    }
+
+    /** Returns the size of the values that each answering leaf has scored, as docs/guarantees.md defines it. */
+    Map<String, Double> computeRequiredBytes(ScoreResult result) {
+        Map<String, Double> bytesByLeaf = new HashMap<>();
+        for (int index = 0; index < query.candidateIds().length; index++) {
+            Map<String, FeatureValue> values = collectValues(result.snapshot(), index);
+            for (PartitionResult partition : result.results()) {
+                if (!Float.isNaN(partition.scores()[index])) {
+                    boolean firstRow = !bytesByLeaf.containsKey(partition.leafId());
+                    double bytes = partition.signature().getFeatures().stream()
+                            .filter(feature -> firstRow || feature.scope().isPerCandidate())
+                            .mapToDouble(feature -> computeValueSize(feature, values.get(feature.name())))
+                            .sum();
+                    bytesByLeaf.merge(partition.leafId(), bytes, Double::sum);
+                }
+            }
+        }
+        return bytesByLeaf;
+    }
+
+    private static double computeValueSize(Feature feature, FeatureValue value) {
+        return value.getLength() * feature.type().getByteWidth()
+                + (feature.nullable() ? 1.0 / Byte.SIZE : 0)
+                + (feature.isVariableLength() && !value.isNull() ? Integer.BYTES : 0);
     }
 
     private void checkScores(PartitionResult partition, FeatureSnapshot snapshot) {
@@ -117,6 +163,9 @@ final class CheckedRequest {
 
     private Map<String, FeatureValue> collectValues(FeatureSnapshot snapshot, int index) {
         Map<String, FeatureValue> values = new HashMap<>();
+        if (!snapshot.candidates().failedIndexes().get(index)) {
+            coldStartRows.forEach(row -> values.putAll(row.values()));
+        }
         values.putAll(
                 getStoredValues(Scope.USER, query.userId(), snapshot.user().getRevision(0)));
         values.putAll(getStoredValues(

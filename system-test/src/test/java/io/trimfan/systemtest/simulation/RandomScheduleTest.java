@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -47,15 +46,7 @@ class RandomScheduleTest {
 
     @Test
     void promisesHoldInEverySchedule() {
-        Long replaySeed = Long.getLong("simulation.seed");
-        LongStream seeds = replaySeed == null ? LongStream.range(0, SCHEDULE_COUNT) : LongStream.of(replaySeed);
-        seeds.parallel().forEach(seed -> {
-            try {
-                runSchedule(seed);
-            } catch (AssertionError | RuntimeException e) {
-                throw new AssertionError("replay with -Dsimulation.seed=%d: %s".formatted(seed, e), e);
-            }
-        });
+        Schedules.runSchedules(SCHEDULE_COUNT, RandomScheduleTest::runSchedule);
     }
 
     @Test
@@ -105,7 +96,7 @@ class RandomScheduleTest {
         }
     }
 
-    private static void changeDeployment(SimulatedCluster cluster) {
+    static void changeDeployment(SimulatedCluster cluster) {
         RandomGenerator random = cluster.random;
         String model = SimulatedCluster.MODELS.get(random.nextInt(SimulatedCluster.MODELS.size()));
         Deployment deployment = cluster.registry.getState().deployments().get(model);

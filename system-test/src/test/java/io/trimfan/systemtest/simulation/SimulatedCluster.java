@@ -36,7 +36,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** The production root and leaf state machines, on a simulated clock, network, registry and store. */
@@ -64,10 +66,16 @@ final class SimulatedCluster implements AutoCloseable {
     final List<ScoreResult> results = new ArrayList<>();
     /** Applies to roots started from now on. */
     boolean trimming = true;
+    /** Applies to roots started from now on. */
+    long rootCacheBytes = 1 << 20;
     /** Applies to leaves started from now on. The minimum holds less than one request, so rows are evicted at every step. */
     long rowCacheBytes = TrimmedRowCache.MIN_CAPACITY;
     /** Whether a third of the requests have enough candidates for row reuse. */
     boolean hasLargeRequests = true;
+
+    Function<Duration, CheckedRequest> requestFactory = timeout -> new CheckedRequest(this, timeout);
+    /** Receives each checked result. */
+    BiConsumer<CheckedRequest, ScoreResult> resultObserver = (_, _) -> {};
 
     int refusedConnectionCount;
 
@@ -160,7 +168,7 @@ final class SimulatedCluster implements AutoCloseable {
         if (!root.engine.isReady()) {
             return;
         }
-        CheckedRequest request = new CheckedRequest(this, timeout);
+        CheckedRequest request = requestFactory.apply(timeout);
         Permit permit = root.engine.tryAdmit();
         assertThat(permit).as("permit, although the root is not overloaded").isNotNull();
         CompletableFuture<ScoreResult> result = root.engine.score(request.getQuery(), permit);
@@ -169,6 +177,7 @@ final class SimulatedCluster implements AutoCloseable {
                 assertThat(result).as("response at the deadline").isCompleted();
                 request.checkResult(result.join());
                 results.add(result.join());
+                resultObserver.accept(request, result.join());
             }
         });
     }
@@ -202,8 +211,8 @@ final class SimulatedCluster implements AutoCloseable {
             }
         });
 
-        EngineSettings settings =
-                new EngineSettings(rootId, Credentials.NONE, 1 << 20, trimming, RowReuse.AUTO, random.nextLong());
+        EngineSettings settings = new EngineSettings(
+                rootId, Credentials.NONE, rootCacheBytes, trimming, RowReuse.AUTO, random.nextLong());
         ScoringEngine engine = new ScoringEngine(
                 settings, List.of(runtime, runtime), store, () -> process.registryReachable, rootMeters);
         registry.watchState(process, engine::updateClusterState);

@@ -111,6 +111,7 @@ final class SimulatedLink implements Link {
             Frame frame = Frame.read(corrupt ? bytes.writeZero(64) : bytes, Frame.MAX_BODY_LENGTH);
             message = MessageCodec.decode(frame);
             assertThat(corrupt).as("a corrupt frame was accepted").isFalse();
+            process.messageObserver.accept(peer.process.name, message);
             listener.onMessage(message, frame.getLength());
         } catch (ProtocolException e) {
             if (!corrupt && !(message instanceof Refusal)) {

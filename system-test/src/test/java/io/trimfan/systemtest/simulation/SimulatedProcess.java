@@ -2,12 +2,14 @@ package io.trimfan.systemtest.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.trimfan.transport.Message;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** One life of a node, with its own clock origin. It can be paused, crashed, slowed and cut off. */
@@ -29,6 +31,9 @@ final class SimulatedProcess implements Scheduler {
     boolean hasStragglers = true;
     /** Flips a bit in the next frame that the process sends. */
     boolean corruptNextFrame;
+
+    /** Receives each message just before the process handles it, with the name of its sender. */
+    BiConsumer<String, Message> messageObserver = (_, _) -> {};
 
     private final EventQueue events;
     private long clockOffsetNanos;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.trimfan.core.Json;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.ColdStartRow;
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.catalog.Scope;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
@@ -76,17 +78,31 @@ final class SimulatedRegistry {
 
     FeatureGroup addGroup() {
         String name = "added" + catalog.getGroups().size();
-        catalog = catalog.merge(Catalog.of(
-                List.of(Feature.of(name, Scope.CANDIDATE, ValueType.INT32).withGroup(name))));
+        return addGroup(Feature.of(name, Scope.CANDIDATE, ValueType.INT32));
+    }
+
+    /** Adds {@code feature} as a group of the same name. */
+    FeatureGroup addGroup(Feature feature) {
+        catalog = catalog.merge(Catalog.of(List.of(feature.withGroup(feature.name()))));
         notifyWatchers();
-        return catalog.findGroup(Scope.CANDIDATE, name);
+        return catalog.findGroup(feature.scope(), feature.name());
+    }
+
+    void addColdStartRow(ColdStartRow row) {
+        catalog = catalog.withColdStartRows(List.of(row));
+        notifyWatchers();
     }
 
     /** Publishes a linear model that reads {@code required} and a random half of the other features. */
     String publishVersion(String model, List<Feature> required) {
+        return publishVersion(model, feature -> required.contains(feature) || random.nextBoolean());
+    }
+
+    /** Publishes a linear model that reads the user's embedding and the features that match {@code filter}. */
+    String publishVersion(String model, Predicate<Feature> filter) {
         List<Map<String, Object>> terms = new ArrayList<>();
         for (Feature feature : catalog.getFeatures()) {
-            if (feature.equals(EMBEDDING) || required.contains(feature) || random.nextBoolean()) {
+            if (feature.equals(EMBEDDING) || filter.test(feature)) {
                 terms.add(createTerm(feature));
             }
         }

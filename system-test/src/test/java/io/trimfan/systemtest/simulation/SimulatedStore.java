@@ -33,8 +33,13 @@ final class SimulatedStore implements RowSource {
     boolean available = true;
     /** Whether every fetch hangs. An unavailable store fails half of them at once. */
     boolean stalled;
+    /** Whether only the fetches of candidates hang. */
+    boolean areCandidatesStalled;
     /** The time that the store's one thread takes for each fetch of a user. */
     long userFetchNanos;
+
+    /** The candidates that exist besides the first {@link #ENTITY_COUNT}. */
+    final List<Long> addedCandidateIds = new ArrayList<>();
 
     private final EventQueue events;
     private long idleNanos;
@@ -44,6 +49,7 @@ final class SimulatedStore implements RowSource {
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final List<Write> writes = new ArrayList<>();
     private final Map<Key, Write> latestWrites = new HashMap<>();
+    private final Map<Long, Long> replacementNanosByRevision = new HashMap<>();
 
     SimulatedStore(EventQueue events, RandomGenerator random) {
         this.events = events;
@@ -81,22 +87,39 @@ final class SimulatedStore implements RowSource {
         for (long id = 0; id < ENTITY_COUNT; id++) {
             writeGroup(layout, id);
         }
+        if (group.scope() == Scope.CANDIDATE) {
+            addedCandidateIds.forEach(id -> writeGroup(layout, id));
+        }
     }
 
     void writeGroup(GroupLayout layout, long id) {
+        writeGroup(layout, id, values.generateValues(layout.getFeatures()));
+    }
+
+    void writeGroup(GroupLayout layout, long id, Map<String, FeatureValue> groupValues) {
         Key key = new Key(layout.getGroup().scope(), id);
         Write previous = latestWrites.get(key);
         Map<String, FeatureValue> merged = new HashMap<>(previous == null ? Map.of() : previous.values);
-        Map<String, FeatureValue> groupValues = values.generateValues(layout.getFeatures());
         merged.putAll(groupValues);
         List<PackedGroup> groups = new ArrayList<>(previous == null ? List.of() : previous.row.copyGroups());
         groups.removeIf(group -> group.layout().equals(layout));
         groups.add(PackedGroup.of(layout, groupValues));
-        Write write = new Write(key.scope, id, events.getNanoTime(), merged, Row.of(writes.size() + 1, groups));
+        Write write = new Write(key.scope, id, events.getNanoTime(), merged, Row.of(getNextRevision(), groups));
         writes.add(write);
         latestWrites.put(key, write);
+        if (previous != null) {
+            replacementNanosByRevision.put(previous.row.getRevision(), write.nanos);
+        }
         subscribers.forEach(subscriber ->
                 subscriber.process.execute(() -> subscriber.listener.onChanges(key.scope, new long[] {id})));
+    }
+
+    long getNextRevision() {
+        return writes.size() + 1L;
+    }
+
+    long getCandidateRevision(long id) {
+        return latestWrites.get(new Key(Scope.CANDIDATE, id)).row.getRevision();
     }
 
     Write getWrite(long revision) {
@@ -105,13 +128,7 @@ final class SimulatedStore implements RowSource {
 
     /** Returns how long ago a later write replaced {@code revision}, or 0 if none has. */
     long getStalenessNanos(long revision) {
-        Write write = getWrite(revision);
-        return writes.stream()
-                .skip(revision)
-                .filter(later -> later.scope == write.scope && later.id == write.id)
-                .mapToLong(later -> events.getNanoTime() - later.nanos)
-                .findFirst()
-                .orElse(0);
+        return events.getNanoTime() - replacementNanosByRevision.getOrDefault(revision, events.getNanoTime());
     }
 
     @Override
@@ -120,6 +137,9 @@ final class SimulatedStore implements RowSource {
     }
 
     private CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {
+        if (areCandidatesStalled && scope == Scope.CANDIDATE) {
+            return stalledFetch;
+        }
         if (stalled || !available) {
             return stalled || random.nextBoolean()
                     ? stalledFetch

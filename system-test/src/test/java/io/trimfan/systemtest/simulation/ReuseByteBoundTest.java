@@ -1,0 +1,121 @@
+package io.trimfan.systemtest.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.reuse.leaf.TrimmedRowCache;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Checks promise 4 on traffic from which row reuse gains nothing. The required bytes come from the store's values, because a root
+ * only estimates them. An inline row has 20 bytes of overhead, so the row sizes are on both sides of where reuse is tried.
+ */
+@ExtendWith(QuietLogs.class)
+class ReuseByteBoundTest {
+    @ParameterizedTest
+    @ValueSource(ints = {8, 64, 128, 512})
+    void boundHoldsOnUniformTraffic(int rowSize) {
+        try (ReuseFixture fixture = createFixture(5000, TrimmedRowCache.MIN_CAPACITY)) {
+            deployVectorModel(fixture, rowSize);
+            assertByteBound(fixture, () -> fixture.drawCandidateIds(100));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 64, 128, 512})
+    void boundHoldsWhenEveryRowChangesBetweenRequests(int rowSize) {
+        try (ReuseFixture fixture = createFixture(300, ReuseFixture.LARGE_CACHE_BYTES)) {
+            deployVectorModel(fixture, rowSize);
+            assertByteBound(fixture, () -> {
+                long[] ids = fixture.drawCandidateIds(ReuseFixture.CANDIDATES_PER_REQUEST);
+                fixture.updateCandidates(ids);
+                fixture.invalidateCandidates(ids);
+                return ids;
+            });
+        }
+    }
+
+    /** Rows that a root has without their values change unnoticed, so requests start again. */
+    @ParameterizedTest
+    @ValueSource(ints = {64, 128, 512})
+    void boundHoldsWhenRowsChangeBeforeTheirValuesLoad(int rowSize) {
+        try (ReuseFixture fixture = createFixture(300, 160L * rowSize + TrimmedRowCache.MIN_CAPACITY)) {
+            deployVectorModel(fixture, rowSize);
+            assertByteBound(fixture, () -> {
+                fixture.updateCandidates(fixture.drawCandidateIds(20));
+                return fixture.drawCandidateIds(ReuseFixture.CANDIDATES_PER_REQUEST);
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 64, 128, 512})
+    void boundHoldsOnSmallRequests(int rowSize) {
+        try (ReuseFixture fixture = createFixture(5000, TrimmedRowCache.MIN_CAPACITY)) {
+            deployVectorModel(fixture, rowSize);
+            assertByteBound(fixture, () -> fixture.drawCandidateIds(fixture.cluster.random.nextInt(1, 40)));
+        }
+    }
+
+    /** The model reads most of a few long rows and little of the others, which misleads an estimate from a sample. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 30, 100})
+    void boundHoldsWhenFewRowsAreLong(int longRowInterval) {
+        try (ReuseFixture fixture = createFixture(5000, TrimmedRowCache.MIN_CAPACITY)) {
+            FeatureGroup group = fixture.cluster.registry.addGroup(
+                    Feature.of("viewer_ids", Scope.CANDIDATE, ValueType.INT64).asList());
+            Feature feature = group.features().getFirst();
+            for (long id : fixture.candidateIds) {
+                long[] elements = LongStream.range(0, id % longRowInterval == 0 ? 8 * longRowInterval : 2)
+                        .toArray();
+                fixture.cluster.store.writeGroup(
+                        GroupLayout.of(group), id, Map.of(feature.name(), FeatureValue.ofLongs(feature, elements)));
+            }
+            fixture.deployVersions(feature::equals);
+            assertByteBound(fixture, () -> fixture.drawCandidateIds(100));
+        }
+    }
+
+    private static ReuseFixture createFixture(int candidateCount, long leafCacheBytes) {
+        return new ReuseFixture(1, candidateCount, ReuseFixture.SMALL_ROOT_CACHE_BYTES, leafCacheBytes);
+    }
+
+    private static void deployVectorModel(ReuseFixture fixture, int rowSize) {
+        FeatureGroup group = fixture.cluster.registry.addGroup(
+                Feature.of("vector", Scope.CANDIDATE, ValueType.INT64).withDimension(rowSize / Long.BYTES));
+        fixture.cluster.store.backfillGroup(group);
+        fixture.deployVersions(group.features()::contains);
+    }
+
+    private static void assertByteBound(ReuseFixture fixture, Supplier<long[]> candidateIds) {
+        SimulatedCluster cluster = fixture.cluster;
+        Map<String, Double> requiredBytes = new HashMap<>();
+        // A hedge's answer would be counted for another leaf than the one that the request was first routed to.
+        cluster.forEachProcess(process -> process.hasStragglers = false);
+        cluster.requestFactory = timeout -> new CheckedRequest(cluster, timeout, candidateIds.get(), List.of(), false);
+        cluster.resultObserver = (request, result) -> request.computeRequiredBytes(result)
+                .forEach((leafId, bytes) -> requiredBytes.merge(leafId, bytes, Double::sum));
+
+        assertThat(cluster.runTraffic(5000)).isNotEmpty().allMatch(CheckedRequest::isComplete);
+
+        cluster.leaves.forEach((leafId, leaf) -> {
+            double receivedBytes =
+                    leaf.meters().counter("trimfan.leaf.received.bytes").count();
+            assertThat(receivedBytes / requiredBytes.get(leafId))
+                    .as("byte ratio of %s", leafId)
+                    .isLessThanOrEqualTo(1.1);
+        });
+    }
+}

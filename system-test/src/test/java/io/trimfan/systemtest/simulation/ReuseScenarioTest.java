@@ -1,0 +1,222 @@
+package io.trimfan.systemtest.simulation;
+
+import static io.trimfan.systemtest.simulation.ReuseFixture.CANDIDATES_PER_REQUEST;
+import static io.trimfan.systemtest.simulation.ReuseFixture.LARGE_CACHE_BYTES;
+import static io.trimfan.systemtest.simulation.ReuseFixture.SMALL_ROOT_CACHE_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.core.snapshot.UnscoredReason;
+import io.trimfan.reuse.ReuseFormat;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoreResult;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** One way at a time in which a root's belief about a leaf's cache is wrong. Every score is checked against the reference. */
+@ExtendWith(QuietLogs.class)
+class ReuseScenarioTest {
+    private static final int CANDIDATE_COUNT = 300;
+
+    @AutoClose
+    private ReuseFixture fixture;
+
+    private SimulatedCluster cluster;
+
+    @Test
+    void warmClusterAnswersInOneExchangeAndFetchesNoValues() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        double missingCount = fixture.countMissingRowAnswers();
+        double loadCount = fixture.countValueLoads("LOADED");
+
+        List<ScoreResult> results = runCompleteTraffic(1000);
+
+        assertThat(fixture.countMissingRowAnswers()).isEqualTo(missingCount);
+        assertThat(fixture.countValueLoads("LOADED")).isEqualTo(loadCount);
+        assertThat(results)
+                .noneMatch(result ->
+                        result.snapshot().candidates().findRowsWithoutValues().isEmpty());
+    }
+
+    @Test
+    void collidingRowIsNotMistakenForCachedOne() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        long[] ids = fixture.drawCandidateIds(CANDIDATES_PER_REQUEST);
+        long cachedId = ids[0];
+        ids[0] = fixture.addCollidingCandidate(cachedId);
+        assertThat(hashCandidate(ids[0])).isEqualTo(hashCandidate(cachedId));
+        double missingCount = fixture.countMissingRowAnswers();
+
+        assertThat(scoreCandidates(ids)).matches(CheckedRequest::isComplete);
+        assertThat(fixture.countMissingRowAnswers()).isEqualTo(missingCount + 3);
+
+        ids[1] = cachedId;
+        assertThat(scoreCandidates(ids)).matches(CheckedRequest::isComplete);
+        assertThat(fixture.countMissingRowAnswers()).isEqualTo(missingCount + 6);
+    }
+
+    @Test
+    void rowsThatAnotherRootEvictedAreSentAgain() {
+        startWarmCluster(LARGE_CACHE_BYTES, 128 << 10);
+
+        assertThat(fixture.evictionRaceCount).isGreaterThan(20);
+        assertThat(cluster.sumRootCounters("trimfan.root.repaired.replies")).isGreaterThan(20);
+    }
+
+    @Test
+    void reorderedReportsLeaveMirrorsCorrect() {
+        startWarmCluster(LARGE_CACHE_BYTES, LARGE_CACHE_BYTES);
+        for (int round = 0; round < 20; round++) {
+            long[] ids = fixture.drawCandidateIds(CANDIDATES_PER_REQUEST);
+            fixture.updateCandidates(ids);
+            fixture.invalidateCandidates(ids);
+            cluster.leaves.values().stream()
+                    .flatMap(leaf -> leaf.process().links.stream())
+                    .forEach(link -> link.stallMillis(cluster.random.nextInt(10)));
+            for (int count = 0; count < 4; count++) {
+                cluster.sendRequest(cluster.roots.getFirst(), ScoreQuery.DEFAULT_TIMEOUT);
+            }
+            cluster.events.advanceMillis(200);
+        }
+        assertThat(cluster.results).allMatch(CheckedRequest::isComplete);
+        assertThat(fixture.reorderedReportCount).isGreaterThan(10);
+        assertFewBytesAfter(2000);
+    }
+
+    @Test
+    void restartedLeafGetsRowsWhoseValuesTheRootHadDropped() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        double loadCount = fixture.countValueLoads("LOADED");
+        restartPartition();
+
+        runCompleteTraffic(500);
+
+        assertThat(fixture.countValueLoads("LOADED")).isGreaterThan(loadCount);
+        assertFewBytesAfter(2000);
+    }
+
+    @Test
+    void restartedRootLearnsWhatLeavesHold() {
+        startWarmCluster(LARGE_CACHE_BYTES, LARGE_CACHE_BYTES);
+        double missingCount = fixture.countMissingRowAnswers();
+        fixture.restartRoot(0);
+        fixture.restartRoot(1);
+        cluster.events.advanceMillis(500);
+
+        // Sending each row to each leaf once would take 0.4 of the required bytes of this period.
+        assertThat(measureByteRatio(1000)).isLessThan(0.3);
+        assertThat(fixture.countMissingRowAnswers()).isEqualTo(missingCount);
+    }
+
+    @Test
+    void rowThatChangesBeforeItsValuesLoadRestartsRequest() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        updateAllCandidates();
+        restartPartition();
+
+        assertThat(scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST)))
+                .matches(CheckedRequest::isComplete);
+        assertThat(fixture.countValueLoads("CHANGED")).isOne();
+    }
+
+    @Test
+    void hedgeToColdLeafCompletesAlthoughItsRowsHaveChanged() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        updateAllCandidates();
+        fixture.restartLeaf("p2-1");
+        cluster.events.advanceMillis(1000);
+        cluster.getLeafProcess("p2-0").pauseMillis(5000);
+
+        runCompleteTraffic(300);
+
+        assertThat(fixture.countValueLoads("CHANGED")).isPositive();
+    }
+
+    @Test
+    void rowsWhoseValuesCannotLoadAreListed() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        restartPartition();
+        cluster.store.areCandidatesStalled = true;
+
+        ScoreResult result = scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST));
+
+        assertThat(fixture.countValueLoads("FAILED")).isOne();
+        assertThat(result.missingPartitions()).isEmpty();
+        assertThat(result.results().getLast().unscored())
+                .hasSizeBetween(1, CANDIDATES_PER_REQUEST - 1)
+                .extracting(Unscored::reason)
+                .containsOnly(UnscoredReason.FETCH_FAILED);
+    }
+
+    @Test
+    void requestWhoseUserCannotBeFetchedLoadsNoValues() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        long[] userIds = LongStream.range(0, SimulatedStore.ENTITY_COUNT).toArray();
+        cluster.roots.getFirst().engine().invalidateRows(Scope.USER, userIds);
+        cluster.store.stalled = true;
+
+        ScoreResult result = scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST));
+
+        assertThat(result.results())
+                .hasSize(3)
+                .flatExtracting(PartitionResult::unscored)
+                .hasSize(3 * CANDIDATES_PER_REQUEST);
+        assertThat(fixture.countValueLoads("FAILED")).isZero();
+    }
+
+    private void startWarmCluster(long rootCacheBytes, long leafCacheBytes) {
+        fixture = new ReuseFixture(1, CANDIDATE_COUNT, rootCacheBytes, leafCacheBytes);
+        cluster = fixture.cluster;
+        fixture.deployVersions(_ -> true);
+        cluster.forEachProcess(process -> process.hasStragglers = false);
+        runCompleteTraffic(6000);
+    }
+
+    private void restartPartition() {
+        fixture.restartLeaf("p2-0");
+        fixture.restartLeaf("p2-1");
+        cluster.events.advanceMillis(1000);
+    }
+
+    private void updateAllCandidates() {
+        fixture.candidateIds.forEach(fixture::updateCandidates);
+    }
+
+    private long hashCandidate(long id) {
+        return ReuseFormat.hashKey(id, cluster.store.getCandidateRevision(id));
+    }
+
+    private ScoreResult scoreCandidates(long[] ids) {
+        cluster.requestFactory = timeout -> new CheckedRequest(cluster, timeout, ids.clone(), List.of(), false);
+        cluster.sendRequest(cluster.roots.getFirst(), ScoreQuery.DEFAULT_TIMEOUT);
+        cluster.events.advanceMillis(ScoreQuery.DEFAULT_TIMEOUT.toMillis());
+        return cluster.results.getLast();
+    }
+
+    @CanIgnoreReturnValue
+    private List<ScoreResult> runCompleteTraffic(long millis) {
+        List<ScoreResult> results = cluster.runTraffic(millis);
+        assertThat(results).isNotEmpty().allMatch(CheckedRequest::isComplete);
+        return results;
+    }
+
+    /** Hashes, user features and pair features are 0.07 of the required bytes, and a small root forgets some rows. */
+    private void assertFewBytesAfter(long millis) {
+        runCompleteTraffic(millis);
+        assertThat(measureByteRatio(500)).isLessThan(0.15);
+    }
+
+    private double measureByteRatio(long millis) {
+        double receivedBytes = fixture.sumLeafCounters("trimfan.leaf.received.bytes");
+        double requiredBytes = fixture.sumLeafCounters("trimfan.leaf.required.bytes");
+        runCompleteTraffic(millis);
+        return (fixture.sumLeafCounters("trimfan.leaf.received.bytes") - receivedBytes)
+                / (fixture.sumLeafCounters("trimfan.leaf.required.bytes") - requiredBytes);
+    }
+}
