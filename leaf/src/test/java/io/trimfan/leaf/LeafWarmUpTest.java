@@ -3,9 +3,8 @@ package io.trimfan.leaf;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trimfan.node.WarmUpBudget;
-import io.trimfan.transport.Link;
+import io.trimfan.transport.FakeLink;
 import io.trimfan.transport.Message;
-import io.trimfan.transport.Scheduler;
 import io.trimfan.transport.netty.EventLoops;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +25,7 @@ class LeafWarmUpTest {
     void failsIfConnectionClosesWhileItIsNotWaiting() {
         LeafWarmUp warmUp = createWarmUp(LeafWarmUp.generateRequest(LeafWarmUp.MINIMAL_MODEL, 1, 0));
         try (EventLoops eventLoops = new EventLoops("test", 1)) {
-            warmUp.onOpen(new DiscardingLink(eventLoops.getSchedulers().getFirst()));
+            warmUp.onOpen(new FakeLink(eventLoops.getSchedulers().getFirst()));
             warmUp.onMessage(LeafWarmUp.MINIMAL_MODEL.getAnnouncement(), 0);
             warmUp.onClose(null);
 
@@ -41,25 +40,5 @@ class LeafWarmUpTest {
     private static void assertWarmUpFails(LeafWarmUp warmUp) {
         WarmUpBudget budget = WarmUpBudget.start(Duration.ofMinutes(1), Duration.ofMinutes(1));
         assertThatThrownBy(() -> warmUp.sendFrames(10, budget)).hasMessageContaining("the warm-up connection closed");
-    }
-
-    private record DiscardingLink(Scheduler scheduler) implements Link {
-        @Override
-        public int send(Message message) {
-            return 0;
-        }
-
-        @Override
-        public boolean isWritable() {
-            return true;
-        }
-
-        @Override
-        public Scheduler getScheduler() {
-            return scheduler;
-        }
-
-        @Override
-        public void close() {}
     }
 }

@@ -12,6 +12,7 @@ import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import io.trimfan.store.ValkeyKeys;
 import io.trimfan.store.feed.ChangeListener;
+import io.trimfan.transport.ManualScheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -10,6 +10,7 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
+import io.trimfan.transport.ManualScheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,19 +1,18 @@
-package io.trimfan.root.fetch;
+package io.trimfan.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.trimfan.transport.Scheduler;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** A clock that starts at 0, and runs the due tasks when a test advances it. */
-final class ManualScheduler implements Scheduler {
+public final class ManualScheduler implements Scheduler {
     private record Task(long nanos, Runnable action) {}
 
     private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::nanos));
     private long nowNanos;
 
-    void advanceToMillis(long millis) {
+    public void advanceToMillis(long millis) {
         while (!tasks.isEmpty() && tasks.element().nanos <= MILLISECONDS.toNanos(millis)) {
             Task task = tasks.remove();
             nowNanos = task.nanos;

@@ -1,0 +1,227 @@
+package io.trimfan.leaf;
+
+import static io.trimfan.transport.Message.ANY_VERSION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.Canary;
+import io.trimfan.core.deployment.ChangeRequest;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.node.Credentials;
+import io.trimfan.node.Role;
+import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.transport.FakeLink;
+import io.trimfan.transport.LeafIdentity;
+import io.trimfan.transport.ManualScheduler;
+import io.trimfan.transport.Message;
+import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.Message.DesiredState;
+import io.trimfan.transport.Message.Hello;
+import io.trimfan.transport.Message.Refusal;
+import io.trimfan.transport.Message.Rejection;
+import io.trimfan.transport.Message.RejectionReason;
+import io.trimfan.transport.Message.ScoreReply;
+import io.trimfan.transport.Message.SignatureMismatch;
+import io.trimfan.transport.Message.Standby;
+import io.trimfan.transport.Payload;
+import io.trimfan.transport.ProtocolException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LeafSessionTest {
+    private static final LeafIdentity IDENTITY = new LeafIdentity("cluster", "p0", "p0-0");
+    private static final Credentials CREDENTIALS = Credentials.generate(null);
+    private static final String TOKEN = CREDENTIALS.getToken(Role.NODE);
+    private static final ChangeRequest CHANGE = ChangeRequest.of("test", "");
+    private static final Topology TOPOLOGY =
+            Topology.EMPTY.addPartitions(List.of("p0")).assignModel("click", List.of("p0"));
+    private static final Map<String, LoadedModel> VERSIONS = Map.of(
+            "v1", TestModels.createVersion("v1", "likes", 1),
+            "v2", TestModels.createVersion("v2", "likes", 2),
+            "v3", TestModels.createVersion("v3", "views", 3));
+    private static final Signature LIKES = VERSIONS.get("v1").getSignature();
+    private static final Signature VIEWS = VERSIONS.get("v3").getSignature();
+    private static final Deployment STABLE = Deployment.of("click", "v1", 1, CHANGE);
+    private static final long REQUEST_ID = 7;
+
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final FakeLink link = new FakeLink(scheduler);
+    private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    private final ModelManager models = new ModelManager(
+            IDENTITY, scheduler, name -> CompletableFuture.completedFuture(VERSIONS.get(name.version())));
+
+    @AutoClose
+    private final RowAssembler rows = new RowAssembler(TrimmedRowCache.MIN_CAPACITY, 1, meters);
+
+    private final LeafSession session = new LeafSession(models, rows, CREDENTIALS, new LeafMetrics(meters));
+
+    @BeforeEach
+    void openSession() {
+        applyDeployment(STABLE);
+        session.onOpen(link);
+    }
+
+    @Test
+    void handshakeSelectsHighestCommonProtocolVersionAndAnnouncesModel() {
+        session.onMessage(new Hello(1, 99, IDENTITY, TOKEN), 0);
+
+        assertThat(link.getMessages())
+                .containsExactly(
+                        new Message.Welcome(Message.MAX_PROTOCOL_VERSION, IDENTITY),
+                        models.getState().desiredState(),
+                        VERSIONS.get("v1").getAnnouncement());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInvalidHellos")
+    void invalidHelloIsRefused(Hello hello) {
+        session.onMessage(hello, 0);
+
+        assertThat(link.getMessages()).singleElement().isInstanceOf(Refusal.class);
+        assertThat(link.isClosed()).isTrue();
+    }
+
+    static List<Hello> listInvalidHellos() {
+        return List.of(
+                new Hello(1, 2, IDENTITY, "wrong"),
+                new Hello(98, 99, IDENTITY, TOKEN),
+                new Hello(1, 2, new LeafIdentity("cluster", "p1", "p1-0"), TOKEN));
+    }
+
+    @Test
+    void requestBeforeHandshakeIsProtocolError() {
+        assertThatThrownBy(() -> sendRequest(LIKES, ANY_VERSION, 5)).isInstanceOf(ProtocolException.class);
+    }
+
+    @Test
+    void connectionWithoutHelloClosesAfterTenSeconds() {
+        scheduler.advanceToMillis(9_999);
+        assertThat(link.isClosed()).isFalse();
+        scheduler.advanceToMillis(10_000);
+        assertThat(link.isClosed()).isTrue();
+    }
+
+    @Test
+    void standbyVersionScoresOnlyFramesThatNameIt() {
+        completeHandshake(2);
+        Announcement replaced = link.getLatest(Announcement.class);
+        startCanary("v2");
+        Announcement standby = link.getLatest(Standby.class).version();
+        scheduler.advanceToMillis(ModelManager.DRAIN_PERIOD.toMillis());
+
+        assertThat(standby.version()).isEqualTo("v1");
+        assertScore(sendRequest(LIKES, standby.versionId(), 5), "v1", 5);
+        assertScore(sendRequest(LIKES, link.getLatest(Announcement.class).versionId(), 5), "v2", 10);
+        assertScore(sendRequest(LIKES, ANY_VERSION, 5), "v2", 10);
+        assertScore(sendRequest(LIKES, replaced.versionId(), 5), "v2", 10);
+    }
+
+    @Test
+    void replacedSignatureIsRejectedAfterDrainPeriodUnlessFrameNamesStandbyVersion() {
+        completeHandshake(2);
+        int replacedId = link.getLatest(Announcement.class).versionId();
+        startCanary("v3");
+        scheduler.advanceToMillis(ModelManager.DRAIN_PERIOD.toMillis() - 1);
+        assertScore(sendRequest(LIKES, replacedId, 5), "v1", 5);
+
+        scheduler.advanceToMillis(ModelManager.DRAIN_PERIOD.toMillis());
+
+        assertThat(sendRequest(LIKES, replacedId, 5)).isEqualTo(new SignatureMismatch(REQUEST_ID, VIEWS));
+        assertScore(sendRequest(LIKES, link.getLatest(Standby.class).version().versionId(), 5), "v1", 5);
+    }
+
+    @Test
+    void untrimmedPayloadIsScoredOnlyAfterItsDefinition() {
+        completeHandshake(2);
+        Signature union = TestModels.CATALOG.getUnionSignature();
+        assertThat(sendRequest(union, ANY_VERSION, 5, 6)).isEqualTo(new SignatureMismatch(REQUEST_ID, LIKES));
+
+        session.onMessage(new Message.UnionDefinition(union), 0);
+
+        assertScore(sendRequest(union, ANY_VERSION, 5, 6), "v1", 5);
+    }
+
+    @Test
+    void rootOfProtocolVersion1GetsNoStandbyAndNoRowReuse() {
+        completeHandshake(1);
+        startCanary("v2");
+        session.onMessage(new Message.ObsoleteRequest(REQUEST_ID), 0);
+
+        assertThat(link.getMessages())
+                .startsWith(new Message.Welcome(1, IDENTITY))
+                .endsWith(new Message.MissingRows(REQUEST_ID, new BitSet(), null))
+                .noneMatch(Standby.class::isInstance);
+        assertScore(sendRequest(LIKES, ANY_VERSION, 5), "v2", 10);
+    }
+
+    @Test
+    void withdrawnLeafRejectsEveryVersionAfterDrainPeriod() {
+        completeHandshake(2);
+        startCanary("v2");
+        int standbyId = link.getLatest(Standby.class).version().versionId();
+        models.withdraw();
+        scheduler.advanceToMillis(ModelManager.DRAIN_PERIOD.toMillis());
+
+        assertThat(link.getMessages()).endsWith(new Message.Withdrawal(), new Standby(null));
+        assertThat(sendRequest(LIKES, standbyId, 5)).isEqualTo(new Rejection(REQUEST_ID, RejectionReason.NOT_SERVING));
+    }
+
+    @Test
+    void requestThatWaitedPastItsTimeoutIsNotScored() {
+        completeHandshake(2);
+        session.onMessage(new Message.Ping(0), 0);
+        scheduler.advanceToMillis(200);
+
+        session.onMessage(createRequest(LIKES, ANY_VERSION, 0, 5), 0);
+
+        assertThat(link.getMessages())
+                .endsWith(new Message.Ping(0), new Rejection(REQUEST_ID, RejectionReason.EXPIRED));
+    }
+
+    private void completeHandshake(int protocolVersion) {
+        session.onMessage(new Hello(1, protocolVersion, IDENTITY, TOKEN), 0);
+    }
+
+    private void startCanary(String version) {
+        applyDeployment(STABLE.startCanary(new Canary(version, 100, List.of(IDENTITY.leafId())), CHANGE));
+    }
+
+    private void applyDeployment(Deployment deployment) {
+        models.updateDesiredState(new DesiredState(TOPOLOGY, deployment));
+        scheduler.advanceToMillis(0);
+    }
+
+    /** Sends one row, and returns the answer. */
+    private Message sendRequest(Signature signature, int versionId, int... values) {
+        session.onMessage(createRequest(signature, versionId, scheduler.getNanoTime(), values), 0);
+        return link.getMessages().getLast();
+    }
+
+    private static Message createRequest(Signature signature, int versionId, long sentNanos, int... values) {
+        ByteBuf buffer = Unpooled.directBuffer();
+        for (int value : values) {
+            buffer.writeIntLE(value);
+        }
+        return new Message.ScoreRequest(
+                REQUEST_ID, signature.getId(), versionId, false, sentNanos, 120_000, 1, 0, Payload.of(buffer));
+    }
+
+    private static void assertScore(Message answer, String expectedVersion, float expectedScore) {
+        assertThat(answer).isInstanceOfSatisfying(ScoreReply.class, reply -> {
+            assertThat(reply.version()).isEqualTo(expectedVersion);
+            assertThat(reply.scores()).containsExactly(expectedScore);
+        });
+    }
+}

@@ -1,0 +1,27 @@
+package io.trimfan.leaf;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.deployment.ModelVersion;
+import io.trimfan.model.importer.ModelImporter;
+import java.util.List;
+
+/** Versions of the model {@code click}, each of which multiplies one feature by a weight. */
+final class TestModels {
+    static final Catalog CATALOG = Catalog.of(List.of(
+            Feature.of("likes", Scope.CANDIDATE, ValueType.INT32),
+            Feature.of("views", Scope.CANDIDATE, ValueType.INT32)));
+
+    private TestModels() {}
+
+    static LoadedModel createVersion(String version, String featureName, int weight) {
+        String json = """
+                {"format": "linear", "bias": 0, "terms": [{"feature": "%s", "weight": %d}]}""".formatted(featureName, weight);
+        return new LoadedModel(
+                new ModelVersion("click", version), ModelImporter.importModel(json.getBytes(UTF_8), CATALOG));
+    }
+}

@@ -1,0 +1,58 @@
+package io.trimfan.root.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trimfan.transport.LeafIdentity;
+import io.trimfan.transport.Message;
+import io.trimfan.transport.Message.Welcome;
+import io.trimfan.transport.ProtocolException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HandshakeTest {
+    private static final LeafIdentity LEAF = new LeafIdentity("cluster", "p0", "p0-0");
+
+    private final Handshake handshake = new Handshake(LEAF);
+
+    @Test
+    void helloNamesExpectedLeafAndOffersProtocolVersion1() {
+        assertThat(handshake.createHello("token"))
+                .isEqualTo(new Message.Hello(1, Message.MAX_PROTOCOL_VERSION, LEAF, "token"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Message.MIN_PROTOCOL_VERSION, Message.MAX_PROTOCOL_VERSION})
+    void welcomeSelectsProtocolVersion(int version) {
+        handshake.acceptAnswer(new Welcome(version, LEAF));
+
+        assertThat(handshake.isComplete()).isTrue();
+        assertThat(handshake.getProtocolVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void refusalReportsItsReason() {
+        assertThatThrownBy(() -> handshake.acceptAnswer(new Message.Refusal("the node token is wrong")))
+                .isInstanceOf(ProtocolException.class)
+                .hasMessageContaining("the node token is wrong");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInvalidAnswers")
+    void otherAnswerIsProtocolError(Message answer) {
+        assertThatThrownBy(() -> handshake.acceptAnswer(answer)).isInstanceOf(ProtocolException.class);
+        assertThat(handshake.isComplete()).isFalse();
+    }
+
+    static List<Message> listInvalidAnswers() {
+        return List.of(
+                new Welcome(Message.MIN_PROTOCOL_VERSION - 1, LEAF),
+                new Welcome(Message.MAX_PROTOCOL_VERSION + 1, LEAF),
+                new Welcome(1, new LeafIdentity("other", "p0", "p0-0")),
+                new Welcome(1, new LeafIdentity("cluster", "p0", "p0-1")),
+                new Message.Ping(0));
+    }
+}

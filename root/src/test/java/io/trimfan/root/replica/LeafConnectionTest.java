@@ -1,0 +1,81 @@
+package io.trimfan.root.replica;
+
+import static io.trimfan.root.replica.LaneFixture.SIGNATURE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.reuse.CacheReport;
+import io.trimfan.root.scoring.MissingPartition.Reason;
+import io.trimfan.transport.LeafIdentity;
+import io.trimfan.transport.Message;
+import io.trimfan.transport.Message.ScoreReply;
+import io.trimfan.transport.ProtocolException;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LeafConnectionTest {
+    private static final String ADDRESS = "p0-0";
+    private static final long REQUEST_ID = 7;
+
+    private final LaneFixture lane = new LaneFixture();
+    private final RecordingListener listener = new RecordingListener();
+    private final LeafConnection connection =
+            new LeafConnection(lane.context, new LeafIdentity("", "p0", ADDRESS), _ -> {});
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void rowReuseRequiresProtocolVersion2(int protocolVersion, boolean expected) {
+        sendRequest(protocolVersion);
+        ScoreReply reply = createReply(REQUEST_ID, SIGNATURE.getId(), 1);
+        connection.onMessage(reply, 0);
+
+        assertThat(connection.acceptsReusePayloads()).isEqualTo(expected);
+        assertThat(listener.outcomes).containsExactly(reply);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInvalidAnswers")
+    void invalidAnswerLeavesRequestToFailOver(Message answer) {
+        sendRequest(2);
+
+        assertThatThrownBy(() -> connection.onMessage(answer, 0)).isInstanceOf(ProtocolException.class);
+        connection.onClose(null);
+
+        assertThat(listener.outcomes).containsExactly(Reason.UNAVAILABLE);
+    }
+
+    static List<Message> listInvalidAnswers() {
+        return List.of(
+                createReply(REQUEST_ID + 1, SIGNATURE.getId(), 1),
+                createReply(REQUEST_ID, new SignatureId(1, 2), 1),
+                createReply(REQUEST_ID, SIGNATURE.getId(), 2),
+                new Message.MissingRows(REQUEST_ID, new BitSet(), new CacheReport(0, new long[0], 0, true)));
+    }
+
+    @Test
+    void silentLeafIsClosedAfterTimeout() {
+        sendRequest(2);
+        connection.checkLiveness(Liveness.SILENCE_TIMEOUT_NANOS);
+        assertThat(listener.outcomes).isEmpty();
+
+        connection.checkLiveness(Liveness.SILENCE_TIMEOUT_NANOS + 1);
+
+        assertThat(listener.outcomes).containsExactly(Reason.UNAVAILABLE);
+        assertThat(lane.links.get(ADDRESS).isClosed()).isTrue();
+    }
+
+    private void sendRequest(int protocolVersion) {
+        lane.connections.put(ADDRESS, connection);
+        lane.acceptConnection(ADDRESS, protocolVersion);
+        var _ = connection.sendRequest(LaneFixture.createRequest(REQUEST_ID), SIGNATURE, null, listener);
+    }
+
+    private static ScoreReply createReply(long requestId, SignatureId signatureId, int scoreCount) {
+        return new ScoreReply(requestId, "click", "v1", signatureId, new float[scoreCount], null);
+    }
+}
