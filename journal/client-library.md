@@ -41,3 +41,16 @@ So each connection is a stock channel, which connects, does TLS and handles `GOA
   ended, long after their 120 ms deadline. When a stalled connection was reset instead, 22 of 2,237 did not. Without the retry policy
   none hung; removing health checks or outlier detection changed nothing. This matches grpc/grpc issue 41036, in which a call hangs if
   its retry timer is cancelled. The example now retries in its own code.
+
+## Results
+
+Two roots and four leaves of the main job's shape, 200 requests per second, a 120 ms deadline, on 8 cores of a host with a load average
+of 80. One root was paused for 3 s at second 5, and one was killed at second 12 and started again 2 s later.
+
+| Run | Incomplete of 9,083 | When |
+| --- | ---: | --- |
+| 1 | 0 | |
+| 2 | 432 | None at the pause or the kill. All in seconds 20 to 26, while the restarted root warmed up on the same cores. |
+
+The restarted root was not ready before either run ended; `RootFailoverTest` covers its return. The Python example, at 100 requests per
+second, lost 21 to 33 calls in each of three pauses, and 2 when a root was killed.
