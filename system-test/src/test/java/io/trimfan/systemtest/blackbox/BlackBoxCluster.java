@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ public class BlackBoxCluster {
     private final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Map<String, JsonNode> nodes = new ConcurrentHashMap<>();
+    private final Map<String, Optional<ProcessHandle>> processes = new ConcurrentHashMap<>();
 
     public BlackBoxCluster(Path executable, Path directory) {
         this.executable = executable;
@@ -66,8 +68,13 @@ public class BlackBoxCluster {
         checkSuccess(runProcess(new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + operands)));
     }
 
+    /** Throws if the node has exited, because its PID may then belong to another process. */
     public long getPid(String id) {
-        return nodes.get(id).required("pid").asLong();
+        return processes
+                .get(id)
+                .filter(ProcessHandle::isAlive)
+                .orElseThrow(() -> new IllegalStateException(id + " is not running"))
+                .pid();
     }
 
     public Path getDataDirectory(String id) {
@@ -145,7 +152,15 @@ public class BlackBoxCluster {
     private synchronized void readNodes() {
         runCommand("cluster status --directory", directory.resolve("cluster"))
                 .required("nodes")
-                .forEach(node -> nodes.put(node.required("id").asText(), node));
+                .forEach(node -> {
+                    String id = node.required("id").asText();
+                    nodes.put(id, node);
+                    processes.put(
+                            id,
+                            node.required("running").asBoolean()
+                                    ? ProcessHandle.of(node.required("pid").asLong())
+                                    : Optional.empty());
+                });
     }
 
     private void runClusterCommand(String action, List<String> options, String nodeId) {

@@ -235,18 +235,17 @@ final class FaultInjector {
         Set<Integer> slots = restoredShards.stream()
                 .flatMap(restored -> restored.slots().stream())
                 .collect(Collectors.toSet());
-        boolean restartsRoot = random.nextBoolean();
+
         long backupStartNanos = System.nanoTime();
         history.recordFault("backup", Severity.STORE, root, slots, () -> faults.copyDisks(ids));
         long backupEndNanos = System.nanoTime();
         sleepFor(STALE_AGE);
-        return new Plan(ids + (restartsRoot ? ", and a restart of " + root : ""), () -> {
+        return new Plan(ids + ", and a restart of " + root, () -> {
             faults.killServers(ids, true);
             long stopNanos = System.nanoTime();
             ids.forEach(id -> faults.replaceDisk(id, Disk.OLD));
-            CompletableFuture<Void> rootRestart = restartsRoot
-                    ? CompletableFuture.runAsync(this::restartRoot, Thread::startVirtualThread)
-                    : CompletableFuture.completedFuture(null);
+            CompletableFuture<Void> rootRestart =
+                    CompletableFuture.runAsync(this::restartRoot, Thread::startVirtualThread);
             Runnable acceptRestore = () -> {
                 // Gives a new root the time to read the old rows. It and the servers may also wait for the acceptance.
                 waitUntil(rootRestart::isDone, RECOVERY_TIMEOUT);

@@ -76,7 +76,11 @@ final class PlainServers implements StoreServers {
 
     @Override
     public long getPid(String id) {
-        return processes.get(id).pid();
+        Process process = processes.get(id);
+        if (!process.isAlive()) {
+            throw new IllegalStateException(id + " is not running");
+        }
+        return process.pid();
     }
 
     @Override
