@@ -114,3 +114,10 @@ starts cold, and the leaves are warm. Share of candidates read, background fetch
 The guess was that a leaf which holds 85% of the posts would do nearly as well as one that holds all. But a root needs a row's
 values if any of a request's 40 leaves lacks it, so the leaves must hold every live post. In the main job the feed gains
 nothing by itself, because the cache's size causes the misses. Rows without values need the feed, and then give the whole gain.
+
+Real processes agree. `bench run` of the main job with 2 partitions of 2 replicas, 2 roots, one Valkey server and no rollouts read
+1.44% of its rows, users included, in the 30 s after a warm-up of 150 s. Half of them were background fetches. The fetch stage took
+1.1 ms at the median and 6.4 ms at p99, and no score was wrong or stale. The deadline was 2 s, because an attempt with 120 ms, on a
+machine with four runnable threads per core, refused three quarters of the requests, never became warm, and read 17%.
+
+The release 0.1 itself wrote and deleted rows in SQLite and Redis under a subscriber, which was told of each change and saw no gap.

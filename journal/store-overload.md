@@ -49,3 +49,6 @@ The machine had 1.5 to 2.5 runnable threads per core. Counted from the first req
 
 So a cold cluster still fails its first seconds here. The server is saturated for two of them, and the roots' compilers use 4
 CPU seconds each, because the warm-up's profile differs from real traffic.
+
+One cold root at 200 requests per second was tried only with three to four runnable threads per core. It was 36% and 45% complete
+over 20 s, and version 0.1 was 47%, with six times as many candidates listed as `FETCH_FAILED`. Those runs measure the machine.
