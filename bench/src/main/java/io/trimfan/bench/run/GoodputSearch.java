@@ -97,8 +97,11 @@ public final class GoodputSearch {
 
     private Report runProbe(double rate) {
         Report report = runTrial(false, rate, PROBE_SECONDS);
-        boolean isMarginal = !isComplete(report) && report.completeFraction() >= MARGINAL_COMPLETE_FRACTION;
-        return isMarginal && report.countWrongAnswers() == 0 ? runTrial(false, rate, PROBE_SECONDS) : report;
+        // The first probe meets a cold cluster, and its failure would cap every later rate.
+        boolean isDoubtful = steps.size() == 1 || report.completeFraction() >= MARGINAL_COMPLETE_FRACTION;
+        return isDoubtful && !isComplete(report) && report.countWrongAnswers() == 0
+                ? runTrial(false, rate, PROBE_SECONDS)
+                : report;
     }
 
     private Result confirmRate(double initialRate) {

@@ -10,6 +10,7 @@ import io.trimfan.bench.workload.Workload;
 import io.trimfan.core.Json;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +54,17 @@ class GoodputSearchTest {
         });
         assertThat(result.goodput()).isZero();
         assertThat(result.report().passed()).isFalse();
+    }
+
+    @Test
+    void coldFirstProbeDoesNotCapTheResult() {
+        AtomicInteger trialCount = new AtomicInteger();
+        GoodputSearch.Result result = runSearch((schedule, trial) -> {
+            if (trialCount.incrementAndGet() == 1 || getRate(schedule) > 333) {
+                trial.setOutcomes(0, 4, Outcome.Kind.LATE);
+            }
+        });
+        assertThat(result.goodput()).isBetween(333 * 0.94, 333.0);
     }
 
     @Test
