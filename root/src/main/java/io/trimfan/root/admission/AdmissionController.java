@@ -180,15 +180,19 @@ public final class AdmissionController {
         double overloadNanos = OVERLOAD_DELAY_SHARE * timeoutNanos;
         double maxDelayNanos = 0;
         boolean growing = false;
+        double growthWeight = 0;
         for (QueueMonitor queue : Iterables.concat(
                 List.of(uploadQueue, laneQueue, storeQueue, responseQueue), partitionQueues.values())) {
             Delay delay = queue.closeWindow(window, targetNanos, isOverloaded());
             maxDelayNanos = Math.max(maxDelayNanos, delay.nanos());
+            growthWeight += delay.growthWeight();
             // While every response is complete, a brief rise may be a random burst that will pass.
             growing |= delay.nanos() > overloadNanos
                     && delay.growthCount() >= OVERLOAD_GROWTH_COUNT
                     && (window.hasIncompleteResponse() || delay.excessCount() >= 2 * OVERLOAD_GROWTH_COUNT);
         }
+        // Successive faults of one partition can also make its few answers ever later.
+        growing &= growthWeight >= OVERLOAD_GROWTH_COUNT;
         // Hedges hide a slow replica, whose late answers then say nothing about the requests.
         if (window.getLatencyNanos() <= overloadNanos) {
             growing = false;

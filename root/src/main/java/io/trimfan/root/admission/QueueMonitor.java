@@ -19,14 +19,17 @@ public final class QueueMonitor {
 
     /** The median is that of a window's latest samples. */
     private static final int MAX_SAMPLE_COUNT = 128;
+    /** With fewer samples, one late answer moves the median, so the window is only weak evidence of growth. */
+    private static final int MIN_SAMPLE_COUNT = 3;
 
     /**
      * The queueing delay in one window.
      *
      * @param excessCount the consecutive windows in which it was above its target
      * @param growthCount the consecutive windows in which it was also growing
+     * @param growthWeight the same windows, of which those with few samples count only in part
      */
-    record Delay(double nanos, int excessCount, int growthCount) {}
+    record Delay(double nanos, int excessCount, int growthCount, double growthWeight) {}
 
     /** Whether the samples are times spent waiting, so that even a constant one is a queue. */
     private final boolean measuresWait;
@@ -52,6 +55,9 @@ public final class QueueMonitor {
     @GuardedBy("this")
     private int growthCount;
 
+    @GuardedBy("this")
+    private double growthWeight;
+
     QueueMonitor(boolean measuresWait) {
         this.measuresWait = measuresWait;
     }
@@ -72,7 +78,7 @@ public final class QueueMonitor {
         if (sampleCount == 0) {
             growthCount = 0;
             excessCount = 0;
-            return new Delay(0, 0, 0);
+            return new Delay(0, 0, 0, 0);
         }
         int keptCount = (int) Math.min(sampleCount, MAX_SAMPLE_COUNT);
         Arrays.sort(samples, 0, keptCount);
@@ -89,9 +95,11 @@ public final class QueueMonitor {
         int previousCount = !measuresWait && growthRate > MAX_GROWTH_RATE ? 0 : growthCount;
         excessCount = delayNanos > targetNanos ? excessCount + 1 : 0;
         growthCount = growing && excessCount > 0 ? previousCount + 1 : 0;
+        double windowWeight = Math.min(1, (double) keptCount / MIN_SAMPLE_COUNT);
+        growthWeight = growthCount > 1 ? growthWeight + windowWeight : growthCount * windowWeight;
         previousNanos = medianNanos;
         sampleCount = 0;
         hasExpiry = false;
-        return new Delay(delayNanos, excessCount, growthCount);
+        return new Delay(delayNanos, excessCount, growthCount, growthWeight);
     }
 }

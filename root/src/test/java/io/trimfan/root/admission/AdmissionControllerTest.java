@@ -125,6 +125,22 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void fewLateAnswersOfAFailingPartitionAreNotOverload() {
+        for (int latencyMillis : new int[] {1, 75, 150, 200, 290}) {
+            timeOutRequests(2, latencyMillis);
+            assertThat(controller.isOverloaded()).isFalse();
+        }
+    }
+
+    @Test
+    void partitionThatRarelyAnswersIsOverloadedOnceItsDelayHasGrownForLonger() {
+        for (int window = 0; window <= 10 && !controller.isOverloaded(); window++) {
+            timeOutRequests(1, 75 * window);
+        }
+        assertThat(controller.isOverloaded()).isTrue();
+    }
+
+    @Test
     void shortBurstIsNotRefused() {
         assertThat(offerLoad(80_000, 1).refusedCount).isZero();
         assertThat(offerLoad(800, 2000).refusedCount).isZero();
@@ -142,6 +158,17 @@ class AdmissionControllerTest {
 
         assertThat(controller.tryAdmit()).isNull();
         assertThatThrownBy(() -> uploading.start(QUERY, 40, Catalog.EMPTY)).hasMessageContaining("overloaded");
+    }
+
+    /** Fills one window with incomplete responses, during which the partition gives {@code answerCount} late answers. */
+    private void timeOutRequests(int answerCount, int latencyMillis) {
+        List<RequestPermit> permits =
+                Stream.generate(this::startRequest).limit(4).toList();
+        nowNanos += TIMEOUT_NANOS;
+        for (int count = 0; count < answerCount; count++) {
+            partition.recordLatency(MILLISECONDS.toNanos(latencyMillis));
+        }
+        permits.forEach(RequestPermit::release);
     }
 
     private RequestPermit startRequest() {
