@@ -32,25 +32,28 @@ final class TransferPolicy {
     /** A second exchange costs the first frame's bytes again, and about as much in time. */
     private static final int PROBE_COST_FACTOR = 3;
 
-    /** How long after a plain frame requests fetch the values of all their rows. */
-    private static final long PLAIN_PERIOD_NANOS = SECONDS.toNanos(1);
+    /**
+     * How long requests fetch the values of all their rows after a frame of more than half the required bytes. A request that
+     * fetches fewer may have to start again, and sending such a frame twice would exceed the byte bound.
+     */
+    private static final long FULL_FETCH_PERIOD_NANOS = SECONDS.toNanos(1);
 
     private final EngineSettings settings;
     private final ClusterView view;
     private final CacheMirrors mirrors;
-    private volatile long lastPlainNanos;
+    private volatile long lastLargeFrameNanos;
 
     TransferPolicy(EngineSettings settings, ClusterView view, long mirrorBytes, long nowNanos) {
         this.settings = settings;
         this.view = view;
         mirrors = new CacheMirrors(mirrorBytes, nowNanos);
-        lastPlainNanos = nowNanos;
+        lastLargeFrameNanos = nowNanos;
     }
 
     /** Predicts the rows whose values a request will send. A row that it overlooks costs a second fetch. */
     ValueDemand predictDemand(int candidateCount, long nowNanos) {
         mirrors.runMaintenance(nowNanos);
-        return candidateCount < MIN_REUSE_CANDIDATE_COUNT || nowNanos - lastPlainNanos < PLAIN_PERIOD_NANOS
+        return candidateCount < MIN_REUSE_CANDIDATE_COUNT || nowNanos - lastLargeFrameNanos < FULL_FETCH_PERIOD_NANOS
                 ? ValueDemand.ALWAYS
                 : mirrors::isRowNeeded;
     }
@@ -67,7 +70,7 @@ final class TransferPolicy {
             if (reuse != null) {
                 return reuse;
             }
-            lastPlainNanos = nowNanos;
+            lastLargeFrameNanos = nowNanos;
         }
         return settings.trimming() ? new PlainTransfer(signature, null) : selectUntrimmed(signature);
     }
@@ -113,6 +116,9 @@ final class TransferPolicy {
         BitSet inlineRows = probe ? rows.getKeys().getUncacheableRows() : unknownRows;
         long size =
                 rows.estimateSize(unknownRows.cardinality() - (probe ? expectedHitCount : 0)) + (probe ? minSize : 0);
+        if (size > requiredBytes / 2) {
+            lastLargeFrameNanos = nowNanos;
+        }
         return connection.getByteBudget().canSpend(size - ByteBudget.getAllowance(requiredBytes))
                 ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, size, false)
                 : null;

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -47,14 +48,14 @@ class ReuseByteBoundTest {
         }
     }
 
-    /** Rows that a root has without their values change unnoticed, so requests start again. */
+    /** Rows that a root has without their values change unnoticed, which would make requests start again. */
     @ParameterizedTest
-    @ValueSource(ints = {64, 128, 512})
-    void boundHoldsWhenRowsChangeBeforeTheirValuesLoad(int rowSize) {
-        try (ReuseFixture fixture = createFixture(300, 160L * rowSize + TrimmedRowCache.MIN_CAPACITY)) {
+    @CsvSource({"64, 26624, 20", "128, 20480, 10", "128, 36864, 20", "512, 98304, 20"})
+    void boundHoldsWhenRowsChangeBeforeTheirValuesLoad(int rowSize, int leafCacheBytes, int updatesPerRequest) {
+        try (ReuseFixture fixture = createFixture(300, leafCacheBytes)) {
             deployVectorModel(fixture, rowSize);
             assertByteBound(fixture, () -> {
-                fixture.updateCandidates(fixture.drawCandidateIds(20));
+                fixture.updateCandidates(fixture.drawCandidateIds(updatesPerRequest));
                 return fixture.drawCandidateIds(ReuseFixture.CANDIDATES_PER_REQUEST);
             });
         }
