@@ -95,6 +95,22 @@ the store were restarted. So each release's roots used each release's leaves. Th
 readable. All late and incomplete responses were in the rollout phase, just after the roots had restarted; their cause was not
 determined.
 
+## Row reuse in one exchange
+
+`ReuseScenarioTest`, `ReuseScheduleTest` and `ReuseByteBoundTest` simulate the paths that ordinary traffic rarely takes, and count
+that each ran. They compute required bytes from the store's values, because a root now only estimates them. They found no wrong score,
+and a review found no read outside a row's memory and its padding. Without the digest check, the first two fail.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A partition with one paused and one cold leaf was missing. | The hedge needed the values of a row that had changed, and the request did not start again while the paused leaf's attempt was pending. | A changed row always restarts the request. |
+| With a stalled store, all partitions were missing instead of listing `FETCH_FAILED`. | A frame without rows waited for the values of all candidates. | It loads none. |
+| Up to 1.25 times the required bytes, on uniform traffic in which one row of 100 is long. | The sample applied a long row's trimming ratio to the short rows before it, and the byte budget earned that estimate. | The sample is systematic, and inline rows count with their exact size. The ratio is 1.04. |
+| 1.101 times the required bytes, in 1 of 48 combinations of row size, leaf cache and update rate. | A restarted request sent and earned its bytes twice. | After a frame above half of its required bytes, requests fetch all values for a second, and so do not restart. |
+
+The last fix leaves a restarted request's required bytes counted twice in the metrics. A limit of 32 MiB for reuse frames came from
+reading alone: a leaf's form of sparse rows is up to three times their size, and must stay within 128 MiB.
+
 ## The two 75% bounds of `SaturatedLinkTest`
 
 Its comment says that a limit of about two requests leaves the link idle for a fifth of the time. Both cases use fair queuing,
