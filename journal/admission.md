@@ -44,7 +44,7 @@ load average near 80 on 32 cores.
 | Three growing windows always suffice | A random burst at 75% of the goodput was refused, although every response was complete. |
 | Six growing windows while responses are complete | At 1.1 times the capacity, whole seconds completed nothing. Six windows above the target suffice instead. |
 | Any growing delay | The responses of a burst come ever later while it drains, which began an overload. A window without arrivals no longer does. |
-| Counting a window with one or two samples in full | 2 of 30,000 fault schedules had a refusal: successive faults made one partition's few answers ever later. Such a window now counts in thirds. |
+| Counting a window with one or two samples in full | 2 of 30,000 fault schedules had a refusal: successive faults made one partition's few answers ever later. Such a window now counts in thirds, and 30,000 schedules had none. |
 | Requiring that weight from one stage | A link of 25 per second completed 195 requests, against its test's limit of 200, although the mean of 12 seeds stayed at 207. The weight is now summed over all stages, which a slow link delays together. |
 | Hedging any replica that is silent for a fifth of the timeout | A link of 25 per second fell below its test's limit. Silence now has to exceed the replica's own hedge delay. |
 | Ignoring a request until its body is decoded | It passed every simulation. A real root that was short of CPU read bodies after their deadline, answered them in 1 ms, and refused nothing for 3 s. Uploads are now a stage, and count under overload. |

@@ -95,11 +95,29 @@ the store were restarted. So each release's roots used each release's leaves. Th
 readable. All late and incomplete responses were in the rollout phase, just after the roots had restarted; their cause was not
 determined.
 
+## Upgrade to protocol version 2
+
+Commit 252ab9c started 2 roots with `--row-reuse on`, 3 partitions of 2 leaves, 3 registry members and Redis, and stored the rows
+and models. The new build's `cluster restart` then replaced one node at a time, with the registry last, and a canary and a rollback
+followed each role. The store kept running. The load was 50 requests per second of 100 to 900 candidates, and about 9 writes or
+deletions per second. The client stopped using a root 0.5 s before its restart, and never retried. The scenario is not in the repository.
+
+| Build | First | Deadline | Requests | Scores | Write or delete calls |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 4f2e8b8 | Leaves | 500 ms | 16,287 | 7.8 million | 2,880 |
+| 4f2e8b8 | Roots | 500 ms | 16,214 | 7.6 million | 2,852 |
+| 0c0ee53 | Leaves | 120 ms | 8,897 | 4.3 million | 1,678 |
+| 0c0ee53 | Roots | 120 ms | 9,336 | 4.4 million | 1,747 |
+
+No call failed, no response was late or incomplete, and no score was wrong. The leaves reused rows before and after, and none
+between the releases. `ProtocolVersion1Test` compares the codec with frames that 252ab9c encoded.
+
 ## Row reuse in one exchange
 
 `ReuseScenarioTest`, `ReuseScheduleTest` and `ReuseByteBoundTest` simulate the paths that ordinary traffic rarely takes, and count
 that each ran. They compute required bytes from the store's values, because a root now only estimates them. They found no wrong score,
 and a review found no read outside a row's memory and its padding. Without the digest check, the first two fail.
+After the fixes below, 600 schedules of `ReuseScheduleTest` and 30,000 of `RandomScheduleTest` passed.
 
 | Fault | Cause | Fix |
 | --- | --- | --- |
