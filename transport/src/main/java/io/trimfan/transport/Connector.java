@@ -13,6 +13,12 @@ public interface Connector {
         return Payload.create(size, writer);
     }
 
+    /** Runs both. The frames of {@code earlierSends} leave in the same writes as those of {@code lastSends}, or after them. */
+    default void deferWrites(Runnable earlierSends, Runnable lastSends) {
+        earlierSends.run();
+        lastSends.run();
+    }
+
     /** Runs {@code sends}, and returns once its frames are sent or queued. Other threads may write them meanwhile. */
     default void sendConcurrently(Runnable sends) {
         sends.run();

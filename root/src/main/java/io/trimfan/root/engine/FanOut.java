@@ -15,6 +15,7 @@ import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,37 +71,27 @@ final class FanOut implements PartitionCall.Listener {
                 new FrameSender(context.metrics(), lane.scheduler(), input, payloads));
     }
 
-    void start(List<PartitionTarget> targets) {
+    /** Selects each partition's leaf, and returns what sends the frames. Failures go to the listener. */
+    Runnable planSends(List<PartitionTarget> targets) {
         startNanos = getNanoTime();
-        lastSendNanos = startNanos;
         pendingCount = targets.size();
         for (PartitionTarget target : targets) {
             calls.add(
                     new PartitionCall(callContext, target, lane.connections().getReplicaSet(target.partition()), this));
         }
+        // Grouped by signature, so that each payload is built once, and leaves before the next one is built.
+        Map<Signature, List<Runnable>> sendsBySignature = new LinkedHashMap<>();
+        runStep(() -> selectConnections(sendsBySignature));
+        return () -> runStep(() -> sendFirstAttempts(sendsBySignature.values()));
+    }
+
+    private void selectConnections(Map<Signature, List<Runnable>> sendsBySignature) {
         if (input.responseDueNanos() - startNanos <= 0) {
             finish();
             return;
         }
-        try {
-            lane.connector().sendConcurrently(() -> sendFirstAttempts(startNanos));
-        } finally {
-            // Hedges are rare, so they build their payload again.
-            payloads.releaseLatestPayload();
-        }
-        if (!finished) {
-            lastSendNanos = getNanoTime();
-
-            context.metrics().recordStage(Stage.LAST_SEND, lastSendNanos - startNanos);
-            scheduleCheck(FIRST_CHECK_DELAY_NANOS);
-        }
-    }
-
-    // Grouped by signature, so that each payload is built once, and leaves before the next one is built.
-    private void sendFirstAttempts(long nowNanos) {
-        Map<Signature, List<Runnable>> sendsBySignature = new LinkedHashMap<>();
         for (PartitionCall call : calls) {
-            LeafConnection connection = call.selectConnection(MissingPartition.Reason.UNAVAILABLE, nowNanos);
+            LeafConnection connection = call.selectConnection(MissingPartition.Reason.UNAVAILABLE, startNanos);
             if (connection != null) {
                 sendsBySignature
                         .computeIfAbsent(
@@ -108,7 +99,21 @@ final class FanOut implements PartitionCall.Listener {
                         .add(() -> call.startAttempt(connection, AttemptKind.FIRST));
             }
         }
-        sendsBySignature.values().forEach(sends -> sends.forEach(Runnable::run));
+    }
+
+    private void sendFirstAttempts(Collection<List<Runnable>> sendGroups) {
+        try {
+            lane.connector().sendConcurrently(() -> sendGroups.forEach(sends -> sends.forEach(Runnable::run)));
+        } finally {
+            // Hedges are rare, so they build their payload again.
+            payloads.releaseLatestPayload();
+        }
+        if (!finished) {
+            lastSendNanos = getNanoTime();
+            lane.load().recordSends(lastSendNanos - startNanos);
+            context.metrics().recordStage(Stage.LAST_SEND, lastSendNanos - startNanos);
+            scheduleCheck(FIRST_CHECK_DELAY_NANOS);
+        }
     }
 
     /** A signature announced since the fetch may read a group that the snapshot's cached rows predate. */

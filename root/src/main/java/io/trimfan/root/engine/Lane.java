@@ -7,7 +7,6 @@ import io.trimfan.transport.Connector;
 import io.trimfan.transport.Scheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
@@ -15,7 +14,7 @@ import java.util.random.RandomGenerator;
  * One thread with its own leaf connections and scratch memory. A request stays on its lane from the fetch to the
  * result, so the request path takes no locks.
  *
- * @param requestCount the requests assigned to the lane and not yet answered; the only part that other threads access
+ * @param load the only part that other threads access
  */
 record Lane(
         Scheduler scheduler,
@@ -24,7 +23,8 @@ record Lane(
         Projector projector,
         ReuseEncoder reuseEncoder,
         RandomGenerator random,
-        AtomicInteger requestCount) {
+        FanOutBatcher batcher,
+        LaneLoad load) {
     /** Runs {@code step} on the lane, once: when {@code future} is done, or after {@code maxWaitNanos}. In the second case, {@code lateness} first receives how late the timer was. */
     void runWhenDone(CompletableFuture<?> future, long maxWaitNanos, LongConsumer lateness, Runnable step) {
         if (future.isDone()) {

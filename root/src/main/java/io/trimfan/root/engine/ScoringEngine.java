@@ -34,7 +34,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -92,7 +91,8 @@ public final class ScoringEngine implements ScoringService {
                     new Projector(),
                     new ReuseEncoder(),
                     random,
-                    new AtomicInteger()));
+                    new FanOutBatcher(runtime.scheduler(), runtime.connector(), random, FanOutBatcher.INTERVAL_NANOS),
+                    new LaneLoad(clock.getAsLong())));
             connections.start();
         }
     }
@@ -116,8 +116,7 @@ public final class ScoringEngine implements ScoringService {
 
     @Override
     public CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit) {
-        Lane lane = selectLane();
-        lane.requestCount().incrementAndGet();
+        Lane lane = assignLane();
         ScoringRequest request = new ScoringRequest(context, lane, query, (RequestPermit) permit);
         request.submit();
         return request.getResult().whenComplete((_, failure) -> {
@@ -125,14 +124,21 @@ public final class ScoringEngine implements ScoringService {
                 context.metrics().recordRefusal();
             }
             permit.release();
-            lane.requestCount().decrementAndGet();
+            lane.load().removeRequest();
         });
     }
 
-    // Ties go to the first lane, so that at low load a few lanes keep their CPU caches and TCP windows warm.
-    private Lane selectLane() {
-        return Collections.min(
-                lanes, Comparator.comparingInt(lane -> lane.requestCount().get()));
+    private Lane assignLane() {
+        long nowNanos = lanes.getFirst().scheduler().getNanoTime();
+        for (Lane lane : lanes) {
+            if (lane.load().tryAddRequest(nowNanos)) {
+                return lane;
+            }
+        }
+        Lane lane = Collections.min(
+                lanes, Comparator.comparingInt(each -> each.load().getRequestCount()));
+        lane.load().addRequest(nowNanos);
+        return lane;
     }
 
     @Override

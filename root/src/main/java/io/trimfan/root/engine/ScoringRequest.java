@@ -104,14 +104,11 @@ final class ScoringRequest implements FanOut.Listener {
     private void startFanOut(FetchedRows user, FetchedRows candidates, RequiredGroups groups) {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
-        FanOutInput input = new FanOutInput(
-                requestId,
-                groups,
-                fetchNanos,
-                timeoutNanos,
-                responseDueNanos,
-                lane.random().nextLong());
-        new FanOut(context, lane, input, snapshot, this).start(targets);
+        lane.batcher().addMember(replicaSeed -> {
+            FanOutInput input =
+                    new FanOutInput(requestId, groups, fetchNanos, timeoutNanos, responseDueNanos, replicaSeed);
+            return new FanOut(context, lane, input, snapshot, this).planSends(targets);
+        });
     }
 
     @Override

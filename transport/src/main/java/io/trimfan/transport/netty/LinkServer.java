@@ -42,7 +42,7 @@ public final class LinkServer {
                         if (sslContext != null) {
                             channel.pipeline().addLast(sslContext.newHandler(Frame.ALLOCATOR));
                         }
-                        NettyLink.install(channel, listenerFactory.get(), READ_SIZE);
+                        NettyLink.install(channel, listenerFactory.get(), new DeferredFlushes(), READ_SIZE);
                     }
                 })
                 .bind(address.getHost(), address.getPort())

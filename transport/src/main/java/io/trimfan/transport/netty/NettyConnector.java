@@ -28,6 +28,7 @@ public final class NettyConnector implements Connector {
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION = 13;
 
+    private final DeferredFlushes flushes = new DeferredFlushes();
     private final Bootstrap bootstrap;
     private final @Nullable String congestionControl;
     private final @Nullable SslContext sslContext;
@@ -48,6 +49,16 @@ public final class NettyConnector implements Connector {
     @Override
     public void connect(String address, LinkListener listener) {
         connectChannel(address, listener, _ -> listener);
+    }
+
+    @Override
+    public void deferWrites(Runnable earlierSends, Runnable lastSends) {
+        try {
+            flushes.runDeferring(earlierSends);
+            lastSends.run();
+        } finally {
+            flushes.flushChannels();
+        }
     }
 
     boolean isEncrypted() {
@@ -90,7 +101,7 @@ public final class NettyConnector implements Connector {
                 if (sslContext != null) {
                     channel.pipeline().addLast(sslContext.newHandler(Frame.ALLOCATOR, peer.getHost(), peer.getPort()));
                 }
-                NettyLink.install(channel, decorator.apply(channel), READ_SIZE);
+                NettyLink.install(channel, decorator.apply(channel), flushes, READ_SIZE);
             }
         });
     }

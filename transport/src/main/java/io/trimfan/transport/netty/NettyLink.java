@@ -1,5 +1,7 @@
 package io.trimfan.transport.netty;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,23 +23,29 @@ import org.jspecify.annotations.Nullable;
 final class NettyLink extends ByteToMessageDecoder implements Link {
     private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
+    /** How long the answer to one frame of a read may wait for the answers to the next. */
+    private static final long MAX_FLUSH_DELAY_NANOS = MILLISECONDS.toNanos(2);
+
     private final Channel channel;
+    private final DeferredFlushes flushes;
     private final LinkListener listener;
     private final Scheduler scheduler;
     private int maxBodyLength = Frame.MAX_HANDSHAKE_BODY_LENGTH;
 
+    private long lastFlushNanos;
     private boolean closed;
     private @Nullable Throwable failure;
 
-    private NettyLink(Channel channel, LinkListener listener) {
+    private NettyLink(Channel channel, LinkListener listener, DeferredFlushes flushes) {
+        this.flushes = flushes;
         this.channel = channel;
         this.listener = listener;
         scheduler = new EventLoopScheduler(channel.eventLoop());
     }
 
     /** Attaches {@code listener}. Without TLS, a frame of up to {@code readSize} bytes is decoded where it was read. */
-    static void install(Channel channel, LinkListener listener, int readSize) {
-        NettyLink link = new NettyLink(channel, listener);
+    static void install(Channel channel, LinkListener listener, DeferredFlushes flushes, int readSize) {
+        NettyLink link = new NettyLink(channel, listener, flushes);
         channel.config()
                 .setAllocator(Frame.ALLOCATOR)
                 .setRecvByteBufAllocator(
@@ -52,7 +60,7 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     public int send(Message message) {
         Frame frame = MessageCodec.encode(message);
         int frameLength = frame.getLength();
-        var _ = channel.writeAndFlush(frame.joinBuffers(), channel.voidPromise());
+        flushes.writeFrame(channel, frame.joinBuffers());
         return frameLength;
     }
 
@@ -69,12 +77,22 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     @Override
     public void close() {
         closed = true;
-        var _ = channel.close();
+        var _ = channel.flush().close();
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
         listener.onOpen(this);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+        lastFlushNanos = System.nanoTime();
+        try {
+            super.channelRead(context, bytes);
+        } finally {
+            flushes.flushChannels();
+        }
     }
 
     @Override
@@ -85,7 +103,11 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
         }
         Frame frame = Frame.read(input, maxBodyLength);
         if (frame != null) {
-            listener.onMessage(MessageCodec.decode(frame), frame.getLength());
+            flushes.runDeferring(() -> listener.onMessage(MessageCodec.decode(frame), frame.getLength()));
+            if (input.isReadable() && System.nanoTime() - lastFlushNanos > MAX_FLUSH_DELAY_NANOS) {
+                flushes.flushChannels();
+                lastFlushNanos = System.nanoTime();
+            }
             maxBodyLength = Frame.MAX_BODY_LENGTH;
         }
     }

@@ -54,6 +54,11 @@ public final class ZeroCopyConnector implements Connector {
     }
 
     @Override
+    public void deferWrites(Runnable earlierSends, Runnable lastSends) {
+        delegate.deferWrites(earlierSends, lastSends);
+    }
+
+    @Override
     public void sendConcurrently(Runnable sends) {
         batch.runBatch(sends);
     }

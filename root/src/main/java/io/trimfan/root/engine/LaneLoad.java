@@ -1,0 +1,61 @@
+package io.trimfan.root.engine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+
+/**
+ * Whether a lane has time for another request. A root fills its lanes in order, because a few busy connections have a shorter
+ * tail and fewer packets than many idle ones. Thread-safe. See journal/leaf-messages.md.
+ */
+final class LaneLoad {
+    /** More requests wait for slow leaves, and another lane may reach other replicas. */
+    private static final int MAX_REQUEST_COUNT = 6;
+
+    /** Sending a request's frames is about half of the lane's work on it. */
+    private static final int WORK_FACTOR = 2;
+
+    /** Spreads a burst also while the estimate is that of small requests, or of none. */
+    private static final long MIN_WORK_NANOS = MILLISECONDS.toNanos(1);
+
+    private static final int SAMPLE_DIVISOR = 8;
+
+    @GuardedBy("this")
+    private int requestCount;
+
+    @GuardedBy("this")
+    private long meanSendNanos;
+
+    @GuardedBy("this")
+    private long busyUntilNanos;
+
+    LaneLoad(long nowNanos) {
+        busyUntilNanos = nowNanos;
+    }
+
+    /** Adds a request unless it would wait for the work of earlier ones. */
+    synchronized boolean tryAddRequest(long nowNanos) {
+        boolean available = requestCount == 0 || (requestCount < MAX_REQUEST_COUNT && nowNanos - busyUntilNanos >= 0);
+        if (available) {
+            addRequest(nowNanos);
+        }
+        return available;
+    }
+
+    synchronized void addRequest(long nowNanos) {
+        requestCount++;
+        busyUntilNanos = nowNanos + Math.max(MIN_WORK_NANOS, WORK_FACTOR * meanSendNanos);
+    }
+
+    synchronized void removeRequest() {
+        requestCount--;
+    }
+
+    synchronized int getRequestCount() {
+        return requestCount;
+    }
+
+    /** Records the time that one fan-out took to build and send its frames. */
+    synchronized void recordSends(long elapsedNanos) {
+        meanSendNanos += (elapsedNanos - meanSendNanos) / SAMPLE_DIVISOR;
+    }
+}

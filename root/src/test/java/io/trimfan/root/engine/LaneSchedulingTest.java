@@ -1,0 +1,88 @@
+package io.trimfan.root.engine;
+
+import java.util.stream.LongStream;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.trimfan.transport.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LaneSchedulingTest {
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final List<String> events = new ArrayList<>();
+
+    @Test
+    void laneTakesRequestsWhileItsWorkOnThemDoesNotOverlap() {
+        LaneLoad load = new LaneLoad(0);
+        IntStream.range(0, 100).forEach(_ -> load.recordSends(1_000_000));
+
+        assertThat(load.tryAddRequest(0)).isTrue();
+        assertThat(load.tryAddRequest(1_500_000)).isFalse();
+        assertThat(load.tryAddRequest(2_000_000)).isTrue();
+    }
+
+    @Test
+    void laneIsFullWhileManyRequestsWaitForLeaves() {
+        LaneLoad load = new LaneLoad(0);
+        assertThat(LongStream.range(0, 10).map(MILLISECONDS::toNanos).filter(load::tryAddRequest)).hasSize(6);
+
+        load.removeRequest();
+        assertThat(load.tryAddRequest(MILLISECONDS.toNanos(10))).isTrue();
+    }
+
+    @Test
+    void fanOutsStartAtOnceWithoutAnInterval() {
+        FanOutBatcher batcher = createBatcher(0);
+        batcher.addMember(createMember("a"));
+        batcher.addMember(createMember("b"));
+
+        assertThat(events).containsExactly("plan a", "send a", "plan b", "send b");
+    }
+
+    @Test
+    void fanOutsWithinTheIntervalAllPlanBeforeAnySends() {
+        FanOutBatcher batcher = createBatcher(1_000);
+        Stream.of("a", "b", "c").map(this::createMember).forEach(batcher::addMember);
+        assertThat(events).containsExactly("plan a", "send a");
+
+        Iterables.getOnlyElement(scheduler.tasks).run();
+        assertThat(events).containsExactly("plan a", "send a", "plan b", "plan c", "send b", "send c");
+    }
+
+    private FanOutBatcher createBatcher(long intervalNanos) {
+        return new FanOutBatcher(scheduler, (_, _) -> {}, new SplittableRandom(1), intervalNanos);
+    }
+
+    private FanOutBatcher.Member createMember(String name) {
+        return _ -> {
+            events.add("plan " + name);
+            return () -> events.add("send " + name);
+        };
+    }
+
+    private static final class ManualScheduler implements Scheduler {
+        final List<Runnable> tasks = new ArrayList<>();
+
+        @Override
+        public long getNanoTime() {
+            return 0;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+        }
+
+        @Override
+        public ScheduledTask schedule(long delayNanos, Runnable task) {
+            tasks.add(task);
+            return () -> tasks.remove(task);
+        }
+    }
+}
