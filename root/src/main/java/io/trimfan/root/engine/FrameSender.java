@@ -33,14 +33,13 @@ final class FrameSender {
 
     /**
      * Sends {@code transfer} for the version {@code target}, whose selection began at {@code startNanos}. With {@code
-     * firstRouting}, the frame counts towards the leaf's required bytes.
+     * firstRouting}, the frame counts towards the leaf's required bytes. Unless it {@code expires}, the leaf scores it however late it is.
      */
     SentFrame sendFrame(
             LeafConnection connection,
             Announcement target,
             Transfer transfer,
-            boolean firstRouting,
-            long startNanos,
+            boolean firstRouting, boolean expires, long startNanos,
             AttemptListener listener) {
         Transfer.Body body = transfer.buildBody(payloads);
         long sentNanos = scheduler.getNanoTime();
@@ -53,7 +52,7 @@ final class FrameSender {
                 target.versionId(),
                 body.sentRows() != null,
                 sentNanos,
-                Math.clamp(NANOSECONDS.toMicros(input.responseDueNanos() - sentNanos), 0, Integer.MAX_VALUE),
+                expires ? Math.clamp(NANOSECONDS.toMicros(input.responseDueNanos() - sentNanos), 0, Integer.MAX_VALUE) : Integer.MAX_VALUE,
                 body.content().rowCount(),
                 frameRequiredBytes,
                 body.payload());

@@ -1,6 +1,7 @@
 package io.trimfan.root.engine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 
 /**

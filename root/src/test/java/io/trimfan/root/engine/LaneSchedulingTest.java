@@ -1,6 +1,5 @@
 package io.trimfan.root.engine;
 
-import java.util.stream.LongStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +30,8 @@ class LaneSchedulingTest {
     @Test
     void laneIsFullWhileManyRequestsWaitForLeaves() {
         LaneLoad load = new LaneLoad(0);
-        assertThat(LongStream.range(0, 10).map(MILLISECONDS::toNanos).filter(load::tryAddRequest)).hasSize(6);
+        assertThat(LongStream.range(0, 10).map(MILLISECONDS::toNanos).filter(load::tryAddRequest))
+                .hasSize(6);
 
         load.removeRequest();
         assertThat(load.tryAddRequest(MILLISECONDS.toNanos(10))).isTrue();
