@@ -131,9 +131,11 @@ final class Attempt implements AttemptListener {
                 return;
             }
             boolean firstRouting = kind == AttemptKind.FIRST && frameCount == 0;
-            // A failover may follow a step of this root's clock, after which every leaf takes a fresh frame for expired.
-boolean expires = kind != AttemptKind.FAILOVER;
-latestFrame = context.frames().sendFrame(connection, target, transfer, firstRouting, expires, startNanos, this);
+            // A failover may follow a step of this root's clock, after which every leaf takes a fresh frame for
+            // expired.
+            boolean expires = kind != AttemptKind.FAILOVER;
+            latestFrame =
+                    context.frames().sendFrame(connection, target, transfer, firstRouting, expires, startNanos, this);
             awaitingAnswer = true;
             chargeBudget(latestFrame);
             frameCount++;

@@ -14,4 +14,7 @@ record FanOutInput(
         long fetchNanos,
         long timeoutNanos,
         long responseDueNanos,
-        long replicaSeed) {}
+        long replicaSeed) {
+    /** The share of the timeout that must be left for a request to start again with a new snapshot. */
+    static final int RESTART_DIVISOR = 4;
+}

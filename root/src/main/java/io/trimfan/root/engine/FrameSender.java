@@ -39,7 +39,9 @@ final class FrameSender {
             LeafConnection connection,
             Announcement target,
             Transfer transfer,
-            boolean firstRouting, boolean expires, long startNanos,
+            boolean firstRouting,
+            boolean expires,
+            long startNanos,
             AttemptListener listener) {
         Transfer.Body body = transfer.buildBody(payloads);
         long sentNanos = scheduler.getNanoTime();
@@ -52,7 +54,9 @@ final class FrameSender {
                 target.versionId(),
                 body.sentRows() != null,
                 sentNanos,
-                expires ? Math.clamp(NANOSECONDS.toMicros(input.responseDueNanos() - sentNanos), 0, Integer.MAX_VALUE) : Integer.MAX_VALUE,
+                expires
+                        ? Math.clamp(NANOSECONDS.toMicros(input.responseDueNanos() - sentNanos), 0, Integer.MAX_VALUE)
+                        : Integer.MAX_VALUE,
                 body.content().rowCount(),
                 frameRequiredBytes,
                 body.payload());

@@ -113,7 +113,8 @@ final class ScoringRequest implements FanOut.Listener {
 
     @Override
     public boolean tryRestart() {
-        if (restartCount == MAX_RESTART_COUNT || responseDueNanos - getNanoTime() < timeoutNanos / 4) {
+        if (restartCount == MAX_RESTART_COUNT
+                || responseDueNanos - getNanoTime() < timeoutNanos / FanOutInput.RESTART_DIVISOR) {
             return false;
         }
         restartCount++;

@@ -54,10 +54,12 @@ final class ValueLoader {
                 Arrays.stream(indexes).mapToLong(index -> candidateIds[index]).toArray();
         long nowNanos = lane.scheduler().getNanoTime();
         RowLookup lookup = rowCache.lookUpRows(Scope.CANDIDATE, ids, input.groups(), ValueDemand.ALWAYS, nowNanos);
-        // The other half of the time is left for starting again with a new snapshot.
+        // Half of the time is left for starting again with a new snapshot, and more if that alone would not allow it.
+        long remainingNanos = input.responseDueNanos() - nowNanos;
+        long spareNanos = remainingNanos - input.timeoutNanos() / FanOutInput.RESTART_DIVISOR;
         lane.runWhenDone(
                 lookup.getCompletion(),
-                (input.responseDueNanos() - nowNanos) / 2,
+                spareNanos > 0 ? Math.min(remainingNanos / 2, spareNanos * 3 / 4) : remainingNanos / 2,
                 _ -> {},
                 () -> stepRunner.accept(() -> finishFetch(indexes, lookup.collectRows(), waiting)));
     }
