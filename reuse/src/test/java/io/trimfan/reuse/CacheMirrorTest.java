@@ -128,6 +128,22 @@ class CacheMirrorTest {
     }
 
     @Test
+    void mirrorExpiresOnlyWhileOtherRequestsArrive() {
+        CacheMirror mirror = root.mirrors.getMirror("leaf", SIGNATURE.getId(), 0);
+
+        root.mirrors.runMaintenance(SECONDS.toNanos(600));
+        root.mirrors.runMaintenance(SECONDS.toNanos(601));
+        assertThat(root.mirrors.getMirror("leaf", SIGNATURE.getId(), SECONDS.toNanos(601)))
+                .isSameAs(mirror);
+
+        for (int second = 602; second <= 722; second++) {
+            root.mirrors.runMaintenance(SECONDS.toNanos(second));
+        }
+        assertThat(root.mirrors.getMirror("leaf", SIGNATURE.getId(), SECONDS.toNanos(722)))
+                .isNotSameAs(mirror);
+    }
+
+    @Test
     void newLeavesInheritNothingFromThoseThatLeft() {
         RowKeys keys = root.preparePayload(createRange(0, 10), SIGNATURE).getKeys();
         BitSet allRows = ReuseLink.selectAll(10);

@@ -43,11 +43,13 @@ public final class CacheMirrors {
     private final BitSet sweptBits = new BitSet();
     private int sweepPosition;
     private long lastReviewNanos;
+    private long trafficStartNanos;
 
     public CacheMirrors(long capacityBytes, long nowNanos) {
         directory = new RowDirectory(capacityBytes);
         freeBits.set(0, RowDirectory.BIT_COUNT);
         lastReviewNanos = nowNanos;
+        trafficStartNanos = nowNanos;
     }
 
     public CacheMirror getMirror(String leafId, SignatureId signatureId, long nowNanos) {
@@ -105,8 +107,14 @@ public final class CacheMirrors {
     }
 
     private void reviewMirrors(long nowNanos) {
+        if (nowNanos - lastReviewNanos > ACTIVE_NANOS) {
+            trafficStartNanos = nowNanos;
+        }
         lastReviewNanos = nowNanos;
-        long timeoutNanos = freeBits.cardinality() < MIN_FREE_BIT_COUNT ? ACTIVE_NANOS : IDLE_TIMEOUT_NANOS;
+        // A pause in all requests expires no mirror: the leaves still hold their rows, which would take minutes to
+        // learn again.
+        long idleTimeoutNanos = nowNanos - trafficStartNanos > IDLE_TIMEOUT_NANOS ? IDLE_TIMEOUT_NANOS : Long.MAX_VALUE;
+        long timeoutNanos = freeBits.cardinality() < MIN_FREE_BIT_COUNT ? ACTIVE_NANOS : idleTimeoutNanos;
         int availableCount = freeBits.cardinality();
         for (Iterator<CacheMirror> iterator = mirrors.values().iterator(); iterator.hasNext(); ) {
             CacheMirror mirror = iterator.next();
