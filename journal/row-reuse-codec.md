@@ -5,6 +5,9 @@
 Stored candidate features are 93% of the required bytes, and popular rows recur. The target is 0.33x the required bytes,
 without ever scoring a row of another entity, revision or signature.
 
+[The leaf's row layout](#the-leafs-row-layout) is current. The sections before it describe protocol version 1, whose
+simulation is in commit 252ab9c.
+
 ## Which design
 
 `bin/microbench --main format.ReuseDesignSimulation` simulates one leaf with LRU caches, 900 distinct Zipf-distributed
@@ -83,3 +86,48 @@ The heap variant would make the leaf's stop-the-world collector copy hundreds of
 
 The first warm-up cost a new leaf 0.6 s and 2.3 CPU seconds. Compiling the vector kernel early, as the scorers do, saved
 under 10% of that.
+
+## The leaf's row layout
+
+Protocol version 2 compared two layouts for a cached row. `bin/microbench ReuseLeafBenchmark` runs both on 900 rows of a model that
+reads 23% of the features, with 3% of the rows in the frame and the others in main memory. The machine was busy.
+
+| Layout | µs per frame |
+| --- | ---: |
+| Version 1: packed rows, with a presence bit per nullable feature | 299 |
+| Packed rows without an index, a digest or insertions (`PackedRowCache`) | 214 |
+| Converted rows: fixed-width values by width, then sparse and variable parts | 194 to 206 |
+| ... aligned to 64 bytes, with the lines of all rows and of the output prefetched | **176** |
+
+Keeping the sparse values unflattened gained nothing: 297, 361 and 278 µs against 271, 293 and 282, on a larger model.
+The profile also found a first line that was never prefetched, and a vector helper that boxed its result.
+
+### The roofline
+
+A C program that only reads 900 rows of 288 bytes from main memory:
+
+| Access | µs |
+| --- | ---: |
+| Loads of every line | 53 to 76 |
+| Prefetch instructions for every line | 15 to 26 |
+| Loads of the first line only | 20 to 23 |
+
+Java has no prefetch instruction, so the leaf prefetches with loads, which occupy the reorder buffer until they complete.
+
+On the reference cluster, where a frame finds the processor's caches cold, decoding takes about 390 µs and scoring 110:
+
+| Stage | µs |
+| --- | ---: |
+| Prefetching index slots and the output | 51 |
+| Zeroing new pages, while the cache fills | 39 |
+| Prefetching rows | 39 |
+| Collecting sparse values | 38 |
+| Summing sizes | 29 |
+| Copies and SHA-256 | 29 |
+| Scattering sparse values | 23 |
+| Resolving hashes | 21 |
+| Loading tiles | 20 |
+| Transposing tiles | 19 |
+
+No stage dominates, but the rows are passed over several times. **Not tried:** one pass per block of rows, with explicit column offsets
+in the payload so that sizes need no pass of their own; or scoring from rows, without columns.

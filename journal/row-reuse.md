@@ -3,6 +3,9 @@
 row-reuse-codec.md has the codec, the cache and the simulated hit rates. This entry has what running clusters showed. The
 machine is a 32-vCPU AMD EPYC virtual machine with JDK 25.
 
+[Protocol version 2](#protocol-version-2) is the current design. The sections before it describe version 1, whose
+`microbench/row-reuse` scripts are in commit 252ab9c.
+
 ## The first version cost too much
 
 Three quiet runs of `workloads/wanderpost.json` at 400 requests per second, commit 0fee2cf:
@@ -188,3 +191,62 @@ takes 50 plain frames to repay. A failure now takes back only the credit that it
 
 Eight simultaneous runs on two cores each sent 47, 37, 37 and 49 kB per request before, and 26, 29, 44 and 36 kB after, of 59 kB required.
 In their last second they sent 12 to 29 kB before, and 10 to 12 kB after. With backlogs of 7 s or more, two runs still exceeded the bound.
+
+## Protocol version 2
+
+Version 1 took two exchanges per leaf, and sent 21 bytes of keys for every row. Version 2 changes four things:
+
+| Change | Gain by itself |
+| --- | --- |
+| The root mirrors each leaf's cache from a journal in the answers. See [row-reuse-designs.md](row-reuse-designs.md). | One exchange for 99.9% of the frames. |
+| A cached row is named by a 5-byte hash, and one truncated SHA-256 digest of all IDs and revisions proves the rows exact. | With the mirror, 1.55 to 1.01 MB in simulation. |
+| The leaf converts a row once, when it caches it. See [row-reuse-codec.md](row-reuse-codec.md#the-leafs-row-layout). | Decoding 299 to 176 µs. |
+| The root fetches only the revision of a row that every chosen leaf holds. See [change-feed.md](change-feed.md). | 0.19 to 0.01 rows read per candidate in simulation, once leaves hold every post. |
+
+Hedges and the keys of rows that do not recur are paid from one `ByteBudget` per leaf, which replaces the trials and credits above.
+
+### One machine
+
+The main job at 400 requests per second on 32 vCPUs, alternating 252ab9c and 932cc17. That commit had batches on, which
+[add latency](leaf-messages.md). A run has 24,000 requests from a cold start, and a plain run 7,200. The host was contended in round 1.
+
+| | Round | Complete | MB sent | Leaves' CPU, ms | Roots' CPU, ms | p50 / p99, ms |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Version 1 | 1 | 54.6% | 2.42 | 63.5 | 15.9 | 39.9 / 71 |
+| | 2 | 100% | 1.99 | 36.7 | 7.4 | 12.9 / 31 |
+| | 3 | 100% | 1.99 | 36.1 | 7.3 | 12.6 / 30 |
+| Version 2 | 1 | 88.0% | 1.52 | 33.8 | 8.6 | 29.5 / 87 |
+| | 2 | 99.996% | 1.32 | 23.6 | 5.5 | 15.6 / 45 |
+| | 3 | 100% | 1.34 | 23.2 | 5.5 | 15.1 / 46 |
+| Plain frames | 1 | 100% | 9.89 | 12.3 | 7.7 | 8.8 / 18 |
+| | 2 | 100% | 9.89 | 12.3 | 7.7 | 8.6 / 18 |
+| | 3 | 100% | 9.89 | 12.7 | 8.1 | 9.1 / 20 |
+
+**Reuse still costs a leaf 1.9 times as much as plain frames; the goal was 1.3.** The roots' goal of 4 ms is missed too.
+
+### Other traffic
+
+Six partitions on one 8-core machine, with row reuse on in both versions. One or two runs each, so differences under 20% mean little.
+Promise 4 held in all.
+
+| Traffic | Measure | Version 1 | Version 2 |
+| --- | --- | ---: | ---: |
+| Uniform popularity | p50, ms | 7.9 | 7.9, 7.0 |
+| | Roots' / leaves' CPU, ms | 5.9 / 7.5 | 6.6 / 6.5, 5.9 / 6.2 |
+| | kB sent | 825 | 471 to 481 |
+| Heavy updates | p50, ms | 5.4 | 7.6, 6.5 |
+| | Roots' / leaves' CPU, ms | 3.6 / 6.2 | 4.9 / 6.0, 4.6 / 5.6 |
+| Small requests | p50, ms | 3.0 | 1.7, 2.7 |
+| 40 models on 40 leaves, 60 per second | Leaves' CPU, ms | 46.7, 60.6 | 36.1, 55.8 |
+| | MB sent | 3.0 | 2.6 |
+
+**Heavy updates are 20 to 40% slower at the median.** The cause was not profiled.
+
+### Failures
+
+- Mirrors expired after 2 minutes without use, also when the root had no requests at all. After a pause of 7 minutes on the reference
+  cluster, 82% of the frames took one exchange and a request sent 1.78 MB, against 99.96% and 1.01 MB before it. A pause now expires nothing.
+- The estimate of a request's required bytes came from a uniform sample of rows. When a few rows held most bytes, a leaf received
+  1.25 times its required bytes. The sample is now weighted by size.
+- A request that started again earned its byte allowance twice, which reached 1.101.
+- A hedge to a cold leaf lost its partition when a row changed before its values had loaded. The request now starts again.
