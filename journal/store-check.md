@@ -4,7 +4,7 @@
 
 `bin/check-promises` pauses and kills one standalone server, and passed while a replicated store lost acknowledged writes to a
 single fault. The store's new safety argument needed a check by an author who had not written it, with random schedules, under
-load. `bin/check-store` was written from the documents and from the store's command line, without reading the new store code.
+load. `bin/check-store` was written from the documents and from the store's command line, before the new store code existed.
 
 ## What is promised
 
@@ -39,13 +39,15 @@ restore is modelled as a change of exactly the restored slots, to a value that w
 **Availability.** 12 probe entities are each written alone, through each root, about 5 times a second. The longest gap between a probe's
 acknowledgements is its outage, so a call that hangs counts even if a new one would succeed. If every probe stalls for over 2 s, one
 shard has blocked the others. A request counts as failed if it lacks a row that certainly exists; a replica need not confirm an absence.
-The deadline is 1 s, because the machine is shared and this is no latency test.
+A fault of several servers excuses only the slots of their shard. The deadline is 1 s, because the machine is shared and
+this is no latency test.
 
 **Schedules.** A seed shuffles 17 kinds of fault (`FaultKind`), and draws their targets and durations. The next fault starts 7 s after every
 server is healthy. The seed fixes the schedule, not the timing, so a race may need several runs.
 
 **Not covered.** Network partitions (a pause cuts a node off from everyone, not from some), power loss (SIGKILL keeps the page cache, so a
-missing fsync goes unnoticed), a fault in the middle of one slot's migration, standalone servers, SQLite, TLS and `features load`.
+missing fsync goes unnoticed), a fault in the middle of a resharding, a restore of every shard that no root outlives,
+standalone servers, SQLite, TLS and `features load`.
 
 ## It can fail
 
@@ -59,3 +61,48 @@ missing fsync goes unnoticed), a fault in the middle of one slot's migration, st
 
 The last row is the control: faults that the release survives raise no false alarm. Without a fault, that release used a superseded row
 for up to 28.9 s, as its expiry predicts.
+
+## Runs
+
+All on one machine that other builds shared, at load averages of 20 to 86 on 32 cores. Redis is 7.0.15 and Valkey 9.1.0. **No run lost
+a change, used a stale row or gave a wrong score**; the audits of runs 1 and 2 could not read the restored shards.
+"Failed" counts the requests that lacked an existing row
+without an excuse. "Age" is the longest use of a superseded row without a fault; the change feed exists from c8ac989 on. Runs marked * had
+the warm-up of roots and leaves off.
+
+| Commit | Server, seed | Faults | Scores | Failed | Longest write gap | Age | Result |
+| --- | --- | --- | ---: | ---: | ---: | ---: | --- |
+| f61266b | Redis, 1 | Ended in the 5th | 1.7 M | 14 of 9,845 | Never resumed | 28.8 s | Findings 1 and 2 |
+| f61266b | Valkey, 2 | Ended in the 2nd | 0.6 M | 1 of 5,744 | Never resumed | 28.3 s | Finding 1 |
+| f61266b | Valkey, 3 | 15, no restores | 2.6 M | 5 of 26,106 | 5.5 s | 27.7 s | Passed |
+| f61266b | Redis, 4 | 15, no restores | 2.3 M | 9 of 24,354 | 6.6 s | 20.2 s | Passed |
+| c8ac989 | Redis, 5 | All | 3.5 M | 16 of 44,829 | 5.3 s | 1.52 s | Passed |
+| c8ac989 | Valkey, 6 | All | 3.5 M | 8 of 42,683 | 5.3 s | 1.71 s | Passed |
+| 3310bae | Redis, 7* | All, with 2 replicas | 3.5 M | 34 of 41,857 | 5.9 s | 1.72 s | Passed |
+| 3310bae | Valkey, 8* | All | 3.7 M | 2 of 45,792 | 6.5 s | 1.54 s | Passed |
+| 69ae1fb | Redis, 9* | 22 kills, restarts and pauses | 3.6 M | 27 of 44,824 | 6.8 s | 1.56 s | Passed |
+| 6e11178 | Valkey, 10* | 4 restores and 2 others | 2.7 M | 0 of 23,708 | 0.4 s | 1.31 s | Passed |
+| 0923dc1 | Valkey, 11* | 12, on `--plain-servers=change_feed=log` | 2.3 M | 134 of 29,091 | 7.4 s | 1.72 s | Finding 3 |
+| d33999a | Redis, 12* | 4 restores and a resharding | 2.4 M | 0 of 18,966 | 0.4 s | 1.45 s | Passed |
+| d63b9c1 | Valkey, 13* | All | 3.3 M | 0 of 41,628 | 7.0 s | 1.60 s | Passed |
+| d63b9c1 | Redis, 14* | All | 3.4 M | 0 of 41,861 | 6.2 s | 1.58 s | Passed |
+| 7fad1e9 | Valkey, 15 | All | 3.3 M | 0 of 41,469 | 5.4 s | 1.64 s | Passed |
+| 7fad1e9 | Redis, 16 | All | 3.3 M | 0 of 41,513 | 5.4 s | 1.48 s | Passed |
+
+## Findings
+
+1. **A restore could not be accepted.** The ACL that closes a regressed node also denied the command's own script. Fixed in c8ac989.
+2. **A primary that returned before its failover failed its shard's reads for about 0.7 s**, so every orderly restart cost 2 to 20
+   requests. The first guess blamed resharding, because the first four cases followed one; they were only the schedules' shortest
+   downtimes. Fixed before run 11. The shipped layout has shown no such failure since.
+3. **The same on plain servers, for about 1.2 s**, also after that fix. The cause was not established. Nothing was lost or stale.
+
+## Mistakes of the check, and changes to it
+
+Each change made it stricter, so runs 1 to 4 and those on 252ab9c had the weakest form, and a seed's faults differ between forms.
+
+- Its health test took the flag `nofailover` for `fail`, so the first two starts never injected a fault.
+- A fault of one shard excused failures on all, and an old disk was always from the start of the run or an earlier backup. From run 5 on,
+  only that shard's slots are excused, half of the old disks are 0.3 s old, and the bound of 2 s is a check instead of a figure.
+- A new root took longer to start than the operator took to accept a restore, so it never saw the restored shard. From run 7 on, the
+  acceptance waits for it. Then seven restores of the store in a row drew no new root, so from run 13 on every restore has one.
