@@ -4,8 +4,8 @@ import static io.trimfan.store.StoreFutures.awaitResult;
 import static io.trimfan.store.StoreFutures.awaitSuccess;
 import static io.trimfan.store.StoreFutures.hasElapsed;
 
+import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.lettuce.core.AclSetuserArgs;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.output.StatusOutput;
 import io.lettuce.core.protocol.CommandArgs;
@@ -29,11 +29,17 @@ import org.slf4j.LoggerFactory;
  * journal/store-safety.md.
  */
 public final class NodeGuard implements AutoCloseable {
+    /** The ACL user of {@link SlotMover}, and the only one that may move a slot. */
+    public static final String MOVER_USER = "trimfan-mover";
+
+    /** Other tools delete a moved row before the new shard's replicas have it. */
+    private static final String OPEN_RULES = "+@all -sync -migrate -cluster|setslot";
+
     /**
      * The ACL rules that keep readers, writers and replicas away. They deny nothing that an append-only file contains,
      * because Redis 7 applies them while it loads one. SYNC stays denied: a replica that used it reports no offsets.
      */
-    public static final String CLOSED_RULES = "+@all -sync -psync -ping -get -mget -hkeys -scan";
+    public static final String CLOSED_RULES = OPEN_RULES + " -psync -ping -get -mget -hkeys -scan";
 
     private static final Logger logger = LoggerFactory.getLogger(NodeGuard.class);
 
@@ -100,10 +106,7 @@ public final class NodeGuard implements AutoCloseable {
                     ? checkReplica(connection, view, primary.get())
                     : checkPrimary(connection, view);
             if (problem == null && !open) {
-                awaitResult(connection
-                        .getCommands()
-                        .aclSetuser(
-                                "default", new AclSetuserArgs().allCommands().removeCommand(CommandType.SYNC)));
+                openServer(connection);
                 open = true;
             }
             reportState(problem == null ? "ready as a " + (primary.isPresent() ? "replica" : "primary") : problem);
@@ -112,6 +115,22 @@ public final class NodeGuard implements AutoCloseable {
             reportState("not ready: " + e.getMessage());
             ready = false;
         }
+    }
+
+    private static void openServer(ValkeyConnection connection) {
+        // A server before Valkey 9 has no MIGRATESLOTS, and refuses the rule.
+        awaitResult(setRules(connection, OPEN_RULES + " -cluster|migrateslots")
+                .exceptionallyCompose(_ -> setRules(connection, OPEN_RULES)));
+    }
+
+    private static CompletableFuture<String> setRules(ValkeyConnection connection, String rules) {
+        var arguments =
+                new CommandArgs<>(ByteArrayCodec.INSTANCE).add("SETUSER").add("default");
+        Splitter.on(' ').split(rules).forEach(arguments::add);
+        return connection
+                .getCommands()
+                .dispatch(CommandType.ACL, new StatusOutput<>(ByteArrayCodec.INSTANCE), arguments)
+                .toCompletableFuture();
     }
 
     private void reportState(String state) {

@@ -2,6 +2,7 @@ package io.trimfan.store;
 
 import static io.trimfan.store.StoreFutures.awaitResult;
 
+import com.google.common.collect.Iterables;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.output.BooleanOutput;
 import io.lettuce.core.output.IntegerListOutput;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates the commands that change rows. A server-side script merges groups atomically and without a round trip. */
 final class RowCommands {
     private static final byte[] SCRIPT = LuaScripts.loadScript("apply-changes.lua");
+    private static final byte[] INSERTION_SCRIPT = LuaScripts.loadScript("insert-row.lua");
 
     private RowCommands() {}
 
@@ -33,30 +35,44 @@ final class RowCommands {
     }
 
     /** Returns a command that writes all rows if none exists, and replies whether it did. */
-    static AsyncCommand<byte[], byte[], Boolean> createInsertion(List<RowChange> changes) {
+    static AsyncCommand<byte[], byte[], Boolean> createInsertion(List<RowChange> changes, boolean cluster) {
         CommandArgs<byte[], byte[]> arguments = new CommandArgs<>(ByteArrayCodec.INSTANCE);
+        if (cluster) {
+            arguments.add(INSERTION_SCRIPT).add(1);
+        }
         for (RowChange change : changes) {
             arguments
                     .addKey(ValkeyKeys.encodeRowKey(change.scope(), change.id()))
                     .add(change.encodedRow());
         }
-        return new AsyncCommand<>(
-                new Command<>(CommandType.MSETNX, new BooleanOutput<>(ByteArrayCodec.INSTANCE), arguments));
+        if (cluster) {
+            arguments.add(encodeFenceKey(changes));
+        }
+        return new AsyncCommand<>(new Command<>(
+                cluster ? CommandType.EVAL : CommandType.MSETNX,
+                new BooleanOutput<>(ByteArrayCodec.INSTANCE),
+                arguments));
     }
 
     /** Returns a command that replies, for each change, 1 if the entity had a row. */
     static AsyncCommand<byte[], byte[], List<Long>> createMerge(
-            List<RowChange> changes, byte[] aliases, byte @Nullable [] logKey) {
+            List<RowChange> changes, byte[] aliases, boolean cluster, byte @Nullable [] logKey) {
         CommandArgs<byte[], byte[]> arguments =
                 new CommandArgs<>(ByteArrayCodec.INSTANCE).add(SCRIPT).add(changes.size());
         changes.forEach(change -> arguments.addKey(ValkeyKeys.encodeRowKey(change.scope(), change.id())));
         changes.forEach(change -> arguments.add(change.encodedRow()));
-        arguments.add(aliases);
+        arguments.add(aliases).add(cluster ? encodeFenceKey(changes) : new byte[0]);
         if (logKey != null) {
             arguments.add(logKey);
         }
         return new AsyncCommand<>(
                 new Command<>(CommandType.EVAL, new IntegerListOutput<>(ByteArrayCodec.INSTANCE), arguments));
+    }
+
+    /** A command to a cluster has one change. */
+    private static byte[] encodeFenceKey(List<RowChange> changes) {
+        RowChange change = Iterables.getOnlyElement(changes);
+        return ValkeyKeys.encodeFenceKey(ValkeyKeys.getSlot(change.scope(), change.id()));
     }
 
     /**

@@ -55,7 +55,7 @@ final class ShardCommit {
     private final byte[] aliases;
 
     /** Checks the server and stores the layouts. It changes no row, so another attempt may follow any failure. */
-    private ShardCommit(Context context, WriteConnection server, List<PendingChange> changes) {
+    ShardCommit(Context context, WriteConnection server, List<PendingChange> changes) {
         this.context = context;
         this.server = server;
         this.changes = changes;
@@ -124,7 +124,8 @@ final class ShardCommit {
         if (expectsNewRows
                 && logKey == null
                 && RowCommands.areIndependentWrites(Lists.transform(unapplied, pending -> pending.change))) {
-            for (Request<Boolean> request : sendRequests(unapplied, asking, RowCommands::createInsertion)) {
+            for (Request<Boolean> request : sendRequests(
+                    unapplied, asking, partition -> RowCommands.createInsertion(partition, view != null))) {
                 if (Boolean.TRUE.equals(awaitAcceptance(request))) {
                     request.changes.forEach(pending -> pending.stage = Stage.APPLIED);
                 }
@@ -132,8 +133,8 @@ final class ShardCommit {
             unapplied = selectChanges(Stage.UNAPPLIED);
             unapplied.removeIf(pending -> pending.rejection != null);
         }
-        List<Request<List<Long>>> merges =
-                sendRequests(unapplied, asking, partition -> RowCommands.createMerge(partition, aliases, logKey));
+        List<Request<List<Long>>> merges = sendRequests(
+                unapplied, asking, partition -> RowCommands.createMerge(partition, aliases, view != null, logKey));
         CompletableFuture<RecordedCommit> trailer = sendTrailer(view);
         // Even after a failure, no command of this commit may run during the next.
         server.awaitCompletion(StoreFutures.combineAll(merges.stream().map(Request::command)));

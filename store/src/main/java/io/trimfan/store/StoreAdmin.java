@@ -5,25 +5,29 @@ import static io.trimfan.store.StoreFutures.awaitResult;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.net.HostAndPort;
+import io.lettuce.core.cluster.SlotHash;
 import io.trimfan.store.NodeMonitor.Proof;
 import io.trimfan.store.ShardState.Status;
 import io.trimfan.store.ValkeyTopology.Shard;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** An operator's decisions about a Valkey or Redis store. All methods block. */
 public final class StoreAdmin implements AutoCloseable {
+    private final StoreUri.Valkey uri;
     private final ValkeyTopology topology;
 
-    private StoreAdmin(ValkeyTopology topology) {
-        this.topology = topology;
+    private StoreAdmin(StoreUri.Valkey uri) {
+        this.uri = uri;
+        topology = ValkeyTopology.open(uri);
     }
 
     public static StoreAdmin open(String uri) {
         if (!(StoreUri.parse(uri) instanceof StoreUri.Valkey valkey)) {
             throw invalidArgument("the feature store is SQLite, expected Valkey or Redis");
         }
-        return new StoreAdmin(ValkeyTopology.open(valkey));
+        return new StoreAdmin(valkey);
     }
 
     /** Returns the state of each shard, after asking every witness that answers. */
@@ -67,6 +71,26 @@ public final class StoreAdmin implements AutoCloseable {
         Shard shard = topology.getShards().getFirst();
         ValkeyConnection connection = awaitResult(shard.primary().getControlConnection());
         awaitResult(ShardHistory.forgetReplicas(connection, shard.anchorSlot()));
+    }
+
+    /**
+     * Moves the hash slots from {@code firstSlot} to {@code lastSlot} to the shard of the server {@code target}, and
+     * finishes an interrupted move of them. Returns those that stay, because moving them would change an anchor slot.
+     */
+    public BitSet moveSlots(int firstSlot, int lastSlot, HostAndPort target) {
+        if (!topology.isCluster() || topology.isRebuildable()) {
+            throw invalidArgument(
+                    "the feature store is standalone or has durability=rebuildable, expected a durable Cluster");
+        }
+        if (firstSlot < 0 || firstSlot > lastSlot || lastSlot >= SlotHash.SLOT_COUNT) {
+            throw invalidArgument(
+                    "the slots are %d-%d, expected an ascending range within 0-%d",
+                    firstSlot, lastSlot, SlotHash.SLOT_COUNT - 1);
+        }
+        BitSet slots = new BitSet();
+        slots.set(firstSlot, lastSlot + 1);
+        ValkeyBackend backend = new ValkeyBackend(topology, uri);
+        return new SlotMover(backend.createCommitContext(new LayoutCache(backend)), slots, target).moveSlots();
     }
 
     @Override

@@ -50,7 +50,7 @@ final class ValkeyBackend implements StoreBackend {
     /** Separate from rowHedges, because every fetch that needs a layout waits for the same read. */
     private final ReadLimiter layoutHedges = new ReadLimiter(MAX_PENDING_HEDGES);
 
-    private ValkeyBackend(ValkeyTopology topology, StoreUri.Valkey uri) {
+    ValkeyBackend(ValkeyTopology topology, StoreUri.Valkey uri) {
         this.topology = topology;
         feedKind = uri.feedKind();
         storedLayouts = new ValkeyLayouts(topology);
@@ -140,14 +140,17 @@ final class ValkeyBackend implements StoreBackend {
 
     @Override
     public ChangeWriter createWriter(LayoutCache layouts) {
-        ShardCommit.Context context =
-                new ShardCommit.Context(topology, storedLayouts, layouts, aofSyncer, feedKind == FeedKind.LOG);
+        ShardCommit.Context context = createCommitContext(layouts);
         Supplier<WriteQueue> laneFactory = () -> new WriteQueue(new ValkeyWriter(context)::applyChanges);
         if (!topology.isCluster()) {
             return laneFactory.get();
         }
         topology.repeatTask(ANCHOR_CHECK_INTERVAL, () -> commitNewAnchors(context));
         return new WriteLanes(topology, laneFactory);
+    }
+
+    ShardCommit.Context createCommitContext(LayoutCache layouts) {
+        return new ShardCommit.Context(topology, storedLayouts, layouts, aofSyncer, feedKind == FeedKind.LOG);
     }
 
     /** A shard's history leaves with its slot. Until the next commit, nothing would reveal a loss on that shard. */

@@ -96,6 +96,11 @@ final class ValkeyConnector implements AutoCloseable {
         });
     }
 
+    /** Switches {@code connection} to a user that has the store's password. */
+    CompletableFuture<String> authenticateUser(ValkeyConnection connection, String username) {
+        return connection.getCommands().auth(username, password).toCompletableFuture();
+    }
+
     /** A server or a proxy that closes its connections also closes those that are in their handshake. */
     private static CompletableFuture<ValkeyConnection> connectServer(
             RedisClient client, HostAndPort address, RedisURI serverUri, int attemptCount) {

@@ -2,12 +2,13 @@ package io.trimfan.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.base.Suppliers;
 import io.lettuce.core.cluster.SlotHash;
 import io.trimfan.core.catalog.Scope;
+import java.util.BitSet;
 import java.util.HexFormat;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -22,7 +23,7 @@ public final class ValkeyKeys {
     /** Odd, and the slot count over the golden ratio, so its multiples visit every slot and spread evenly. */
     private static final int ANCHOR_STRIDE = 10_125;
 
-    private static final Map<Integer, String> HASH_TAGS_BY_SLOT = new ConcurrentHashMap<>();
+    private static final Supplier<int[]> TAG_NUMBERS_BY_SLOT = Suppliers.memoize(ValkeyKeys::findTagNumbers);
 
     private ValkeyKeys() {}
 
@@ -45,22 +46,46 @@ public final class ValkeyKeys {
 
     /** Returns the first owned slot in a fixed, scattered order, which moving a range of slots rarely changes. */
     static int selectAnchorSlot(IntPredicate isOwned) {
-        return IntStream.rangeClosed(1, SlotHash.SLOT_COUNT)
-                .map(index -> index * ANCHOR_STRIDE % SlotHash.SLOT_COUNT)
-                .filter(isOwned)
-                .findFirst()
-                .orElse(NO_SLOT);
+        return streamAnchorCandidates().filter(isOwned).findFirst().orElse(NO_SLOT);
+    }
+
+    /** Returns the slots whose arrival or departure would change a shard's {@code anchorSlot}. */
+    static BitSet getSlotsUpToAnchor(int anchorSlot) {
+        BitSet slots = new BitSet();
+        if (anchorSlot != NO_SLOT) {
+            streamAnchorCandidates().takeWhile(slot -> slot != anchorSlot).forEach(slots::set);
+            slots.set(anchorSlot);
+        }
+        return slots;
+    }
+
+    private static IntStream streamAnchorCandidates() {
+        return IntStream.rangeClosed(1, SlotHash.SLOT_COUNT).map(index -> index * ANCHOR_STRIDE % SlotHash.SLOT_COUNT);
     }
 
     /** Returns the text, in braces, that assigns a key to {@code slot}. */
     public static String getHashTag(int slot) {
-        return HASH_TAGS_BY_SLOT.computeIfAbsent(
-                slot,
-                _ -> IntStream.iterate(0, number -> number + 1)
-                        .mapToObj(number -> "{" + number + "}")
-                        .filter(tag -> SlotHash.getSlot(tag) == slot)
-                        .findFirst()
-                        .orElseThrow());
+        return "{" + TAG_NUMBERS_BY_SLOT.get()[slot] + "}";
+    }
+
+    /** Returns the lowest number that hashes to each slot. */
+    private static int[] findTagNumbers() {
+        int[] numbers = new int[SlotHash.SLOT_COUNT];
+        BitSet foundSlots = new BitSet();
+        for (int number = 0, foundCount = 0; foundCount < numbers.length; number++) {
+            int slot = SlotHash.getSlot(Integer.toString(number));
+            if (!foundSlots.get(slot)) {
+                foundSlots.set(slot);
+                numbers[slot] = number;
+                foundCount++;
+            }
+        }
+        return numbers;
+    }
+
+    /** Returns the key that stops the writes of {@code slot} while it moves. */
+    static byte[] encodeFenceKey(int slot) {
+        return encodeShardKey("fence", slot);
     }
 
     static byte[] encodeHistoryKey(int anchorSlot) {

@@ -59,7 +59,10 @@ final class ValkeyWriter {
                 if (hasElapsed(firstFailureNanos, retryTimeout)) {
                     throw failure != null
                             ? failure
-                            : new TrimfanException(Code.UNAVAILABLE, "no primary of the feature store accepts a write");
+                            : new TrimfanException(
+                                    Code.UNAVAILABLE,
+                                    "no primary of the feature store accepts a write; if 'trimfan admin move-store-slots'"
+                                            + " was interrupted, run it again");
                 }
                 Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
             }

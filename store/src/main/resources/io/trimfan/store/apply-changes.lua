@@ -3,9 +3,16 @@
 -- KEYS[i]          the key of a row
 -- ARGV[i]          a row with the new revision and the groups to replace, or '' to delete the row
 -- ARGV[#KEYS + 1]  pairs of 8-byte layout IDs; the first of a pair names the same group as the second
--- ARGV[#KEYS + 2]  optional: the key of the shard's change log, which is in another hash slot
+-- ARGV[#KEYS + 2]  the key that exists while SlotMover moves the rows' hash slot, or '' on a standalone server
+-- ARGV[#KEYS + 3]  optional: the key of the shard's change log, which is in another hash slot
 --
 -- A row (see RowFormat) is u8 format version, i64 revision, then per group: i64 layout ID, i32 length, bytes.
+local fence = ARGV[#KEYS + 2]
+-- While another tool migrates the slot, the call fails for an absent key.
+if fence ~= '' and redis.pcall('EXISTS', fence) == 1 then
+  return redis.error_reply('TRYAGAIN the hash slot is moving')
+end
+
 local aliases = {}
 for alias, id in ARGV[#KEYS + 1]:gmatch('(........)(........)') do
   aliases[alias] = id
@@ -35,7 +42,7 @@ local function mergeRows(old, new)
 end
 
 local MAX_LOG_LENGTH = 1000000
-local existed, log = {}, ARGV[#KEYS + 2]
+local existed, log = {}, ARGV[#KEYS + 3]
 for i, key in ipairs(KEYS) do
   local new = ARGV[i]
   if new == '' then

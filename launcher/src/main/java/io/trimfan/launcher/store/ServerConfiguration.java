@@ -55,10 +55,12 @@ final class ServerConfiguration {
 
     private void addAccess(StoreNodeOptions options, String password) {
         addLine("bind", options.host());
+        String passwordRule = password.isEmpty() ? "nopass" : quoteText(">" + password);
         lines.add("user default on %s ~* &* %s"
-                .formatted(
-                        password.isEmpty() ? "nopass" : quoteText(">" + password),
-                        options.isCluster() ? NodeGuard.CLOSED_RULES : "+@all"));
+                .formatted(passwordRule, options.isCluster() ? NodeGuard.CLOSED_RULES : "+@all"));
+        if (options.isCluster()) {
+            lines.add("user %s on %s ~* +@all".formatted(NodeGuard.MOVER_USER, passwordRule));
+        }
         if (!password.isEmpty()) {
             addLine("masterauth", password);
         }

@@ -1,7 +1,6 @@
 package io.trimfan.systemtest.store;
 
 import static io.trimfan.core.catalog.Scope.CANDIDATE;
-import static io.trimfan.store.StoreFutures.awaitResult;
 import static io.trimfan.systemtest.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,55 +8,28 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.ValueType;
-import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.row.PackedGroup;
-import io.trimfan.core.row.Row;
 import io.trimfan.core.testing.Programs;
-import io.trimfan.core.value.FeatureValue;
-import io.trimfan.launcher.LocalCluster;
-import io.trimfan.launcher.Node;
-import io.trimfan.launcher.NodeRole;
-import io.trimfan.launcher.StoreSpec;
-import io.trimfan.store.EntityWrite;
-import io.trimfan.store.FeatureStore;
 import io.trimfan.store.ShardState;
 import io.trimfan.store.ValkeyKeys;
 import io.trimfan.systemtest.Cli;
-import io.trimfan.systemtest.TestCluster;
 import java.io.IOException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Six {@code trimfan store} nodes, and faults in the shard of the first slot. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-abstract class StoreNodeContract {
+/** Faults in the shard of the first slot. */
+abstract class StoreNodeContract extends StoreNodeFixture {
     private static final long[] IDS = LongStream.range(0, 100)
             .filter(id -> ValkeyKeys.getSlot(CANDIDATE, id) < 5000)
             .toArray();
 
-    private final String program;
-    private LocalCluster cluster;
-    private List<String> nodeIds;
-    private FeatureStore store;
     private String primary;
     private String replica;
 
@@ -65,50 +37,16 @@ abstract class StoreNodeContract {
     Path backups;
 
     StoreNodeContract(String program) {
-        this.program = program;
-    }
-
-    @BeforeAll
-    void startNodes() {
-        Programs.assumeOnPath(program);
-        cluster = LocalCluster.create(
-                TestCluster.createSpec(1)
-                        .featureStore(new StoreSpec.Valkey(3, 1))
-                        .addArguments(NodeRole.FEATURE_STORE, "--server=" + program)
-                        .build(),
-                Set.of());
-        nodeIds =
-                cluster.getNodes(NodeRole.FEATURE_STORE).stream().map(Node::id).toList();
-        nodeIds.forEach(cluster::launchNode);
-        nodeIds.forEach(cluster::waitUntilReady);
-        store = FeatureStore.open(getUri());
-    }
-
-    @AfterAll
-    void stopNodes() {
-        try (LocalCluster _ = cluster;
-                FeatureStore _ = store) {}
+        super(program);
     }
 
     @BeforeEach
     void findRoles() {
-        await().atMost(TIMEOUT)
-                .until(() -> nodeIds.stream()
-                        .allMatch(id -> cluster.getHttpClient()
-                                .sendAsync(
-                                        HttpRequest.newBuilder(cluster.getHttpUri(id, "/health/ready"))
-                                                .build(),
-                                        BodyHandlers.discarding())
-                                .handle((response, _) -> response != null && response.statusCode() == 200)
-                                .join()));
+        waitUntilAllReady();
         writeRows();
         boolean swapped = getShard().primary().equals(cluster.getNode("store-3").address());
         primary = swapped ? "store-3" : "store-0";
         replica = swapped ? "store-0" : "store-3";
-    }
-
-    private String getUri() {
-        return cluster.getClusterFile().featureStore();
     }
 
     private ShardState getShard() {
@@ -121,29 +59,11 @@ abstract class StoreNodeContract {
     /** Repeats the write until it is acknowledged, and returns its revisions. */
     @CanIgnoreReturnValue
     private long[] writeRows() {
-        Feature feature = Feature.of("age", CANDIDATE, ValueType.INT32);
-        PackedGroup group = PackedGroup.of(
-                GroupLayout.of(new FeatureGroup(CANDIDATE, feature.group(), List.of(feature))),
-                Map.of("age", FeatureValue.ofLongs(feature, 1)));
-        List<EntityWrite> writes = Arrays.stream(IDS)
-                .mapToObj(id -> new EntityWrite(id, List.of(group)))
-                .toList();
-        return await().atMost(TIMEOUT)
-                .ignoreExceptions()
-                .until(() -> awaitResult(store.writeRows(CANDIDATE, writes)), _ -> true);
+        return writeRows(IDS);
     }
 
-    /** The first answer that a process without any memory gets must be right. */
     private void assertRevisions(long[] expectedRevisions) {
-        try (FeatureStore reader =
-                await().atMost(TIMEOUT).ignoreExceptions().until(() -> FeatureStore.open(getUri()), _ -> true)) {
-            Row[] rows = await().atMost(TIMEOUT)
-                    .ignoreExceptions()
-                    .until(() -> awaitResult(reader.fetchRows(CANDIDATE, IDS)), _ -> true);
-            assertThat(rows).doesNotContainNull();
-            assertThat(Arrays.stream(rows).mapToLong(Row::getRevision).toArray())
-                    .isEqualTo(expectedRevisions);
-        }
+        assertThat(fetchRevisions(IDS)).isEqualTo(expectedRevisions);
     }
 
     private void backUpDisk(String id) throws IOException {

@@ -130,6 +130,9 @@ final class FaultInjector {
         Plan kill = endsWithKill
                 ? planKill(random.nextBoolean() ? destination : shard.primary(), Disk.INTACT)
                 : new Plan("", () -> {});
+        if (servers instanceof ShippedServers) {
+            return planSlotMove(destination, slotCount, kill);
+        }
         String arguments = "reshard %s --cluster-from %s --cluster-to %s --cluster-slots %d"
                 .formatted(
                         servers.getAddress(destination),
@@ -146,6 +149,34 @@ final class FaultInjector {
                 () -> {
                     commands.manageCluster(arguments);
                     kill.action.run();
+                });
+    }
+
+    /** Runs {@code kill} as soon as the destination is importing a slot or owns a new one. */
+    private Plan planSlotMove(String destination, int slotCount, Plan kill) {
+        int firstSlot = drawElement(shard.slots().stream().sorted().toList());
+        int lastSlot = firstSlot;
+        while (lastSlot - firstSlot + 1 < slotCount && shard.slots().contains(lastSlot + 1)) {
+            lastSlot++;
+        }
+        String range = firstSlot + "-" + lastSlot;
+        String command = "admin move-store-slots --slots %s --to %s".formatted(range, servers.getAddress(destination));
+        return new Plan(
+                "slots %s from %s to %s%s"
+                        .formatted(
+                                range,
+                                shard.primary(),
+                                destination,
+                                kill.description.isEmpty() ? "" : ", meanwhile " + kill.description),
+                () -> {
+                    String initialSlots = commands.readSlotText(destination);
+                    CompletableFuture<?> move =
+                            CompletableFuture.runAsync(() -> cluster.runCommand(command), Thread::startVirtualThread);
+                    while (!move.isDone() && commands.readSlotText(destination).equals(initialSlots)) {
+                        sleepFor(Duration.ofMillis(10));
+                    }
+                    kill.action.run();
+                    move.join();
                 });
     }
 

@@ -15,7 +15,7 @@ enum FaultKind {
     LONG_PAUSE(Severity.SINGLE),
     FAILOVER(Severity.SINGLE),
     RESHARD(Severity.SINGLE),
-    /** The source or the destination dies as soon as the last slot has moved. */
+    /** The source or the destination dies during the move, or on plain servers just after it. */
     RESHARD_AND_KILL(Severity.SINGLE),
     CLOSE_CONNECTIONS(Severity.SINGLE),
     /** A root starts while a whole shard is dead. */

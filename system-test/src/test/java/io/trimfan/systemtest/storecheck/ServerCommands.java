@@ -112,13 +112,19 @@ record ServerCommands(BlackBoxCluster cluster, StoreServers servers) {
                         members.stream().anyMatch(line -> line.contains(" " + servers.getAddress(other) + "@")));
     }
 
-    private Set<Integer> readSlots(String id) {
+    /** Returns the end of the server's own line of CLUSTER NODES, which lists its slots and imports. */
+    String readSlotText(String id) {
         return sendCommand(id, "CLUSTER NODES")
                 .lines()
                 .filter(line -> line.contains("myself"))
-                .flatMap(line -> SLOT_RANGE
-                        .matcher(line.substring(line.indexOf("connected")))
-                        .results())
+                .map(line -> line.substring(line.indexOf("connected")))
+                .collect(Collectors.joining());
+    }
+
+    private Set<Integer> readSlots(String id) {
+        return SLOT_RANGE
+                .matcher(readSlotText(id))
+                .results()
                 .flatMap(range -> IntStream.rangeClosed(
                                 Integer.parseInt(range.group(1)),
                                 Integer.parseInt(range.group(range.group(2) == null ? 1 : 2)))
