@@ -36,7 +36,7 @@ Steps 1 to 5 also hold on a user's servers. There a loss that we cannot prevent 
 
 ### What it does not cover
 
-- `MIGRATE` is not a commit. A primary that fails during one can lose the rows that its replica has not received.
+- `MIGRATE` is not a commit, so it can lose rows on a user's servers. `trimfan store` has [its own move](store-resharding.md).
 - A standalone server is its own only witness, apart from the memory of running roots.
 - A user's primary that is replaced but not demoted is read until its own node timeout, or for a standalone server for up to 2 s.
 - A failed write may be applied later, by a paused server that resumes.
