@@ -223,9 +223,11 @@ public final class ValkeyTopology implements AutoCloseable {
         }
         // On Redis 7 a promoted replica forgets a migration, and would report the rows that have left as absent.
         for (Member importer : importers) {
+            // Valkey's replicas list the imports of their primary.
+            String targetId = importer.isReplica() ? importer.primaryId() : importer.id();
             importer.sourceIdsByImportedSlot().forEach((slot, sourceId) -> {
                 Shard owner = shardsBySlot[slot];
-                if (owner != null && !owner.primaryId.equals(sourceId) && !owner.primaryId.equals(importer.id())) {
+                if (owner != null && !owner.primaryId.equals(sourceId) && !owner.primaryId.equals(targetId)) {
                     shardsBySlot[slot] = null;
                 }
             });
