@@ -46,8 +46,9 @@ this is no latency test.
 server is healthy. The seed fixes the schedule, not the timing, so a race may need several runs.
 
 **Not covered.** Network partitions (a pause cuts a node off from everyone, not from some), power loss (SIGKILL keeps the page cache, so a
-missing fsync goes unnoticed), a fault in the middle of a resharding, a restore of every shard that no root outlives,
-standalone servers, SQLite, TLS and `features load`.
+missing fsync goes unnoticed), a pause or a lost disk in the middle of a resharding, a restore of every shard that no root outlives,
+standalone servers, SQLite, TLS and `features load`. The runs below resharded with `redis-cli`. The kill in the middle of a move was
+written together with `move-store-slots`, so it is less independent, and [its runs](store-resharding.md#results) are listed separately.
 
 ## It can fail
 
