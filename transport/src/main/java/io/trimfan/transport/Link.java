@@ -11,6 +11,9 @@ public interface Link {
     /** Whether the send queue is below its limit. */
     boolean isWritable();
 
+    /** Whether both ends are on one machine. */
+    boolean isLocal();
+
     /** Returns the scheduler of the link's thread. */
     Scheduler getScheduler();
 

@@ -41,6 +41,11 @@ public final class FakeLink implements Link {
     }
 
     @Override
+    public boolean isLocal() {
+        return false;
+    }
+
+    @Override
     public boolean isWritable() {
         return writable;
     }

@@ -42,17 +42,17 @@ public final class LeafCommand implements Callable<Integer> {
             names = "--row-reuse",
             paramLabel = "on|off|auto",
             description =
-                    "The roots' setting. The leaf starts faster if they do not reuse rows, and accepts reuse anyway. Default: auto, which is on.")
+                    "The roots' setting. The leaf starts faster if they do not reuse rows, and accepts reuse anyway. Default: auto, which expects none on a loopback address.")
     private RowReuse rowReuse = RowReuse.AUTO;
 
     @Override
     public Integer call() throws InterruptedException {
         NodeOptions node = nodeFlags.toOptions();
+        boolean expectsRowReuse = rowReuse.isEnabled(node.isLoopback());
         long rowCacheBytes = rowCacheMegabytes == null
-                ? LeafMemory.getDefaultRowCacheBytes(rowReuse.isEnabled())
+                ? LeafMemory.getDefaultRowCacheBytes(expectsRowReuse)
                 : (long) rowCacheMegabytes << 20;
-        LeafServer server =
-                new LeafServer(new LeafOptions(node, partition, adminPort, rowCacheBytes, rowReuse.isEnabled()));
+        LeafServer server = new LeafServer(new LeafOptions(node, partition, adminPort, rowCacheBytes, expectsRowReuse));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         OldGenerationCollector.startThread();
         server.start();

@@ -36,7 +36,8 @@ public final class RootCommand implements Callable<Integer> {
     @Option(
             names = "--row-reuse",
             paramLabel = "on|off|auto",
-            description = "Send a leaf only the rows that it has not cached. Default: auto, which is on.")
+            description =
+                    "Send a leaf only the rows that it has not cached. Default: auto, for leaves on other machines.")
     private RowReuse rowReuse = RowReuse.AUTO;
 
     @Option(

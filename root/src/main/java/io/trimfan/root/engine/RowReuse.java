@@ -10,10 +10,11 @@ public enum RowReuse {
     /** Saves the leaves' cache memory. It suits traffic in which candidates do not recur. */
     OFF,
 
-    /** The same as {@link #ON}. */
+    /** On for leaves on other machines. On the root's own machine, plain frames cost less CPU time. */
     AUTO;
 
-    public boolean isEnabled() {
-        return this != OFF;
+    /** {@code local} is whether root and leaf are on one machine. */
+    public boolean isEnabled(boolean local) {
+        return this == ON || (this == AUTO && !local);
     }
 }

@@ -58,7 +58,7 @@ public final class ScoringEngine implements ScoringService {
         this.registryConnected = registryConnected;
         LongSupplier clock = runtimes.getFirst().scheduler()::getNanoTime;
         ClusterView view = new ClusterView(clock);
-        long mirrorBytes = settings.rowReuse().isEnabled() ? settings.cacheBytes() / MIRROR_DIVISOR : 0;
+        long mirrorBytes = settings.rowReuse() == RowReuse.OFF ? 0 : settings.cacheBytes() / MIRROR_DIVISOR;
         context = new EngineContext(
                 settings,
                 view,

@@ -94,7 +94,9 @@ final class TransferPolicy {
 
     private @Nullable Transfer planReuse(
             LeafConnection connection, Signature signature, PayloadFactory payloads, long nowNanos) {
-        if (!settings.trimming() || !settings.rowReuse().isEnabled() || !connection.acceptsReusePayloads()) {
+        if (!settings.trimming()
+                || !settings.rowReuse().isEnabled(connection.isLocal())
+                || !connection.acceptsReusePayloads()) {
             return null;
         }
         ReusePayload rows = payloads.findReusePayload(signature);

@@ -108,6 +108,11 @@ public final class LeafConnection implements LinkListener {
         return handshake.getProtocolVersion() >= Message.ROW_REUSE_PROTOCOL_VERSION;
     }
 
+    /** Whether the leaf is on this machine, so that bytes cost no network bandwidth. */
+    public boolean isLocal() {
+        return requireNonNull(link).isLocal();
+    }
+
     public long getHedgeDelayNanos() {
         return health.getHedgeDelayNanos();
     }

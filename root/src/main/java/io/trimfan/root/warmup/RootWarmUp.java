@@ -14,6 +14,7 @@ import io.trimfan.node.Metrics;
 import io.trimfan.root.api.ApiWarmUp;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.LaneRuntime;
+import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.transport.Message.Announcement;
@@ -42,7 +43,9 @@ public final class RootWarmUp {
     private RootWarmUp() {}
 
     /** Also reads from {@code realStore}, to compile its client, and discards the rows. */
-    public static void warmUp(EngineSettings settings, RowSource realStore, SenderPool senders) {
+    public static void warmUp(
+            EngineSettings settings, boolean expectsRowReuse, RowSource realStore, SenderPool senders) {
+        RowReuse rowReuse = expectsRowReuse ? RowReuse.ON : RowReuse.OFF;
         WarmUpData data = new WarmUpData();
         try (EventLoops eventLoops = new EventLoops(NAME, 2)) {
             List<LaneRuntime> runtimes = eventLoops.getSchedulers().stream()
@@ -55,8 +58,7 @@ public final class RootWarmUp {
                     .rows()
                     .<@Nullable Row[]>handle((_, _) -> data.findRows(scope, ids)));
             ScoringEngine engine = new ScoringEngine(
-                    new EngineSettings(
-                            NAME, Credentials.NONE, CACHE_BYTES, settings.trimming(), settings.rowReuse(), 0),
+                    new EngineSettings(NAME, Credentials.NONE, CACHE_BYTES, settings.trimming(), rowReuse, 0),
                     runtimes,
                     store,
                     () -> true,

@@ -58,7 +58,7 @@ class StringCategoryRolloutTest {
     private ScoringGrpc.ScoringBlockingStub scoring;
 
     @ParameterizedTest
-    @ValueSource(strings = {"on", "off"})
+    @ValueSource(strings = {"on", "off", "auto"})
     void stableAndCanaryApplyTheirOwnCategoryLists(String rowReuse) throws IOException {
         cluster = TestCluster.start(
                 2, spec -> spec.replicaCount(1).addArguments(NodeRole.ROOT, "--row-reuse=" + rowReuse));
@@ -72,6 +72,9 @@ class StringCategoryRolloutTest {
             cluster.runCommand("rollout", "start", "feed", "--version", canary, "--percent=50");
             assertScores(stable, canary);
             assertLeafBytes(rowReuse.equals("on") ? 0.5 : 1.1);
+            assertThat(cluster.readMetric("p0-0", "trimfan_leaf_reused_rows_total") > 0)
+                    .as("a leaf on loopback reused rows with --row-reuse=%s", rowReuse)
+                    .isEqualTo(rowReuse.equals("on"));
             cluster.runCommand("rollout", "rollback", "feed");
             assertScores(stable, stable);
         }

@@ -77,6 +77,11 @@ final class SimulatedLink implements Link {
     }
 
     @Override
+    public boolean isLocal() {
+        return false;
+    }
+
+    @Override
     public boolean isWritable() {
         return true;
     }

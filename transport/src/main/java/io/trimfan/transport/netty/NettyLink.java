@@ -16,6 +16,8 @@ import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.MessageCodec;
 import io.trimfan.transport.Scheduler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     private int maxBodyLength = Frame.MAX_HANDSHAKE_BODY_LENGTH;
 
     private long lastFlushNanos;
+    private boolean local;
     private boolean closed;
     private @Nullable Throwable failure;
 
@@ -65,6 +68,11 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     }
 
     @Override
+    public boolean isLocal() {
+        return local;
+    }
+
+    @Override
     public boolean isWritable() {
         return channel.isWritable();
     }
@@ -82,6 +90,8 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        InetAddress peer = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+        local = peer.isLoopbackAddress() || peer.equals(((InetSocketAddress) channel.localAddress()).getAddress());
         listener.onOpen(this);
     }
 

@@ -56,6 +56,11 @@ final class ZeroCopyLink implements Link, LinkListener {
     }
 
     @Override
+    public boolean isLocal() {
+        return getDelegate().isLocal();
+    }
+
+    @Override
     public boolean isWritable() {
         return getDelegate().isWritable();
     }
