@@ -207,7 +207,7 @@ Hedges and the keys of rows that do not recur are paid from one `ByteBudget` per
 
 ### One machine
 
-The main job at 400 requests per second on 32 vCPUs, alternating 252ab9c and 932cc17. That commit had batches on, which
+The main job at 400 requests per second on 32 vCPUs, alternating 252ab9c and a build before 8cff1ef that had batches on, which
 [add latency](leaf-messages.md). A run has 24,000 requests from a cold start, and a plain run 7,200. The host was contended in round 1.
 
 | | Round | Complete | MB sent | Leaves' CPU, ms | Roots' CPU, ms | p50 / p99, ms |
@@ -223,6 +223,13 @@ The main job at 400 requests per second on 32 vCPUs, alternating 252ab9c and 932
 | | 3 | 100% | 9.89 | 12.7 | 8.1 | 9.1 / 20 |
 
 **Reuse still costs a leaf 1.9 times as much as plain frames; the goal was 1.3.** The roots' goal of 4 ms is missed too.
+
+### The default on one machine
+
+For a while `auto` meant reuse on loopback too, so that the cheap benchmark would measure what deployments run. `bench goodput` then gave
+498, 677 and 677 requests per second on a build like 62a8d98, against 514, 503 and 473 for the stock design: **1.35 times, where the goal was 3.**
+The searches took 378, 290 and 251 s. Probes at 707 failed in all three, but they came early, on cold caches. Release 0.1 reached 1,127 to
+1,280 with plain frames, so `auto` is plain on the root's own machine again.
 
 ### Other traffic
 

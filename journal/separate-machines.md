@@ -12,7 +12,8 @@ No run had a wrong score, a silent partial response or a stale row.
 
 Cells such as `20: 40/286` give the rate per second, then incomplete and sent requests. A step lasted 5 to 15 s unless noted.
 
-The sections up to "Many processes" are the first round, on unshaped links. "Second round" supersedes their conclusions.
+The sections up to "Many processes" are the first round, on unshaped links. "Second round" supersedes their conclusions,
+and "Protocol version 2" is current.
 
 ## Failures and fixes
 
@@ -353,3 +354,39 @@ with row reuse and a 120 ms deadline, in a network namespace that dropped 0.2% o
 
 Hedges already hide isolated losses, so nothing was changed. The last run was overloaded while other work shared the machine; whether the
 setting contributed is unknown. A first run on the cold cluster, without loss, refused 91 of 2,018.
+
+## Protocol version 2
+
+The reference cluster of docs/capacity.md, with the main job, default settings, unshaped links and the 120 ms deadline. It was started on
+three sets of machines. The code changed between the first five runs. None had a wrong score, a silent partial response or a stale row.
+
+| Machines | Rate | Conditions | Complete | p50 / p99, ms | MB sent | One exchange | Store rows |
+| --- | ---: | --- | ---: | ---: | ---: | ---: | ---: |
+| 1: the host took up to 0.9 s per second from a root | 400 | Cold, 30 s of warm-up | 85.5% | 52 / 147 | 1.37 | | |
+| | 400 | Warm, without rollouts | 99.04% | 31 / 92 | 1.00 | | 0.106 |
+| | 400 | Roots restarted, with 2 lanes | 92.0% | | 1.61 | | |
+| | 400 | Cold, 60 s of warm-up, packed lanes | 92.0% | 46 / 115 | 1.15 | | 0.156 |
+| | 280 | Roots restarted | 98.2% | | 1.50 | | |
+| 2: the host took 0.88 s per second from a store primary | 400 | Cold, 60 s of warm-up | 68.7% of 60,575 | 59 / 205 | 1.09 | 99.99% | 0.132 |
+| | 200 | Then `mass-rollout.json` | 95.1% | | 2.37 | 75.4% | |
+| 3: the host took 0.8 s per second from the driver | 400 | Cold, 60 s of warm-up | 99.08% of 60,575 | 36 / 107 | 1.01 | 99.96% | 0.098 |
+| | 200 | After a pause of 7 minutes | 99.93% of 23,822 | 29 / 77 | 1.78 | 82.4% | 0.178 |
+| | 200 | Straight after that | **100% of 61,418** | 22 / 49 | 1.18 | 99.27% | 0.122 |
+| | 400 | After a pause of 2 minutes | 99.44% of 61,201 | 33 / 102 | 1.23 | 99.99% | 0.117 |
+| | 200 | New processes, 120 s of warm-up, `mass-rollout.json` | 98.9% of 11,976 | 31 / 113 | 2.02 | 99.98% | 0.202 |
+
+Causes of the incomplete responses in the two runs at 400 per second on the third set:
+
+| Run | Refused | Leaf | Fetch | Root to client | Others |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Cold | 211 | 142 | 125 | 65 | 14 |
+| Later | 13 | 152 | 74 | 93 | 10 |
+
+Over 25 s of the cold run, the roots' machines used 16.6 ms per request, the leaves' 45 and the store's 10: **72 ms, against 116 with
+version 1 and a goal of 55.** The kernel had 55% of the roots' time, 46% of the leaves' and 71% of the store's.
+
+- **One slow store primary cost 31% of the responses.** Every request waits for every shard, and admission refused 27.6% because the fetch
+  queue grew. The shard's replica was healthy, but hedged reads did not make up for a primary that was slow all the time.
+- **Pauses made the roots forget their leaves' caches,** which [was a fault](row-reuse.md#failures). That probably explains the 75% of
+  `mass-rollout.json` on the second set, which followed a pause. Its worst second sent 3.17 MB per request there, and 3.13 MB on the third.
+- **Not run here:** the stock design, release 0.1, `--row-reuse off`, and faults.

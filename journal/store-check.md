@@ -89,6 +89,8 @@ the warm-up of roots and leaves off.
 | d63b9c1 | Redis, 14* | All | 3.4 M | 0 of 41,861 | 6.2 s | 1.58 s | Passed |
 | 7fad1e9 | Valkey, 15 | All | 3.3 M | 0 of 41,469 | 5.4 s | 1.64 s | Passed |
 | 7fad1e9 | Redis, 16 | All | 3.3 M | 0 of 41,513 | 5.4 s | 1.48 s | Passed |
+| 2995c23 | Valkey, 21 | All, with `move-store-slots` | 3.2 M | 0 of 40,692 | 5.3 s | 1.33 s | Passed |
+| 2995c23 | Redis, 22 | All, with `move-store-slots` | 3.2 M | 0 of 40,156 | 6.7 s | 1.43 s | Passed |
 
 ## Findings
 
