@@ -229,7 +229,8 @@ The main job at 400 requests per second on 32 vCPUs, alternating 252ab9c and a b
 For a while `auto` meant reuse on loopback too, so that the cheap benchmark would measure what deployments run. `bench goodput` then gave
 498, 677 and 677 requests per second on a build like 62a8d98, against 514, 503 and 473 for the stock design: **1.35 times, where the goal was 3.**
 The searches took 378, 290 and 251 s. Probes at 707 failed in all three, but they came early, on cold caches. Release 0.1 reached 1,127 to
-1,280 with plain frames, so `auto` is plain on the root's own machine again.
+1,280 with plain frames, so `auto` is plain on the root's own machine again. That gave 1,053, 1,053 and 1,200, against 597, 607 and 512 for
+the stock design. Release 0.1 was not run beside it, so a loss of up to a tenth is possible.
 
 ### Other traffic
 
