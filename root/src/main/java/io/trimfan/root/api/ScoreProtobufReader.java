@@ -3,6 +3,7 @@ package io.trimfan.root.api;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.protobuf.CodedInputStream;
 import io.trimfan.api.v1.ScoreRequest;
@@ -40,7 +41,7 @@ final class ScoreProtobufReader {
     }
 
     ScoreArguments readRequest(byte[] bytes, int offset, int length) throws IOException {
-        long userId = 0;
+        Long userId = null;
         long deadlineMillis = 0;
         List<String> partitions = new ArrayList<>();
         List<String> models = new ArrayList<>();
@@ -59,6 +60,10 @@ final class ScoreProtobufReader {
                 case DEBUG -> debug = input.readBool();
                 default -> input.skipField(tag);
             }
+        }
+        if (userId == null) {
+            throw invalidArgument("'user_id' is required; to send user_id=0, generate the client from a scoring.proto"
+                    + " that declares the field 'optional'");
         }
         long[] candidateIds = idList.copyIds();
         ScoreArguments.checkCandidateCount(candidateIds.length);

@@ -7,7 +7,6 @@ import io.trimfan.transport.Connector;
 import io.trimfan.transport.Scheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,9 +23,10 @@ record Lane(
         ReuseEncoder reuseEncoder,
         RandomGenerator random,
         FanOutBatcher batcher,
+        StepQueue steps,
         LaneLoad load) {
-    /** Runs {@code step} on the lane, once: when {@code future} is done, or after {@code maxWaitNanos}. In the second case, {@code lateness} first receives how late the timer was. */
-    void runWhenDone(CompletableFuture<?> future, long maxWaitNanos, LongConsumer lateness, Runnable step) {
+    /** Runs {@code step} once, when {@code future} is done or after {@code maxWaitNanos}. See {@link StepQueue}. */
+    void runWhenDone(CompletableFuture<?> future, long maxWaitNanos, long responseDueNanos, Runnable step) {
         if (future.isDone()) {
             step.run();
             return;
@@ -34,14 +34,10 @@ record Lane(
         AtomicBoolean started = new AtomicBoolean();
         Runnable runOnce = () -> {
             if (!started.getAndSet(true)) {
-                step.run();
+                steps.addContinuation(responseDueNanos, step);
             }
         };
-        long dueNanos = scheduler.getNanoTime() + maxWaitNanos;
-        Scheduler.ScheduledTask timeout = scheduler.schedule(maxWaitNanos, () -> {
-            lateness.accept(scheduler.getNanoTime() - dueNanos);
-            runOnce.run();
-        });
+        Scheduler.ScheduledTask timeout = scheduler.schedule(maxWaitNanos, runOnce);
         var _ = future.whenCompleteAsync(
                 (_, _) -> {
                     timeout.cancel();

@@ -92,6 +92,7 @@ public final class ScoringEngine implements ScoringService {
                     new ReuseEncoder(),
                     random,
                     new FanOutBatcher(runtime.scheduler(), runtime.connector(), random, FanOutBatcher.INTERVAL_NANOS),
+                    new StepQueue(runtime.scheduler()),
                     new LaneLoad(clock.getAsLong())));
             connections.start();
         }

@@ -56,7 +56,9 @@ final class ScoringRequest implements FanOut.Listener {
             targets = PartitionTarget.resolveTargets(query, context.view().getTopology());
             permit.start(query, targets.size(), context.view().getCatalog());
             long submitNanos = getNanoTime();
-            lane.scheduler().execute(() -> runStep(() -> start(submitNanos)));
+            lane.scheduler()
+                    .execute(() ->
+                            lane.steps().addFirstStep(responseDueNanos, () -> runStep(() -> start(submitNanos))));
         });
     }
 
@@ -85,13 +87,15 @@ final class ScoringRequest implements FanOut.Listener {
         CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
         var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
+        long maxWaitNanos = (responseDueNanos - startNanos) * 2 / 3;
         lane.runWhenDone(
                 fetch,
-                (responseDueNanos - startNanos) * 2 / 3,
-                permit::recordLaneWait,
+                maxWaitNanos,
+                responseDueNanos,
                 () -> runStep(() -> {
                     long elapsedNanos = getNanoTime() - startNanos;
                     context.metrics().recordStage(Stage.FETCH, elapsedNanos);
+                    permit.recordLaneWait(elapsedNanos - maxWaitNanos);
                     FetchedRows userRows = user.collectRows();
                     FetchedRows candidateRows = candidates.collectRows();
                     fetchFailed |= !userRows.failedIndexes().isEmpty()
@@ -118,7 +122,8 @@ final class ScoringRequest implements FanOut.Listener {
             return false;
         }
         restartCount++;
-        lane.scheduler().execute(() -> runStep(this::fetchSnapshot));
+        lane.scheduler()
+                .execute(() -> lane.steps().addContinuation(responseDueNanos, () -> runStep(this::fetchSnapshot)));
         return true;
     }
 

@@ -60,7 +60,7 @@ final class ValueLoader {
         lane.runWhenDone(
                 lookup.getCompletion(),
                 spareNanos > 0 ? Math.min(remainingNanos / 2, spareNanos * 3 / 4) : remainingNanos / 2,
-                _ -> {},
+                input.responseDueNanos(),
                 () -> stepRunner.accept(() -> finishFetch(indexes, lookup.collectRows(), waiting)));
     }
 

@@ -34,6 +34,7 @@ class ColumnDecoderTest {
                 .addAllStrings(Collections.nCopies(ApiLimits.MAX_ENTITY_COUNT + 1, "a"))
                 .build();
         byte[] body = GrpcCodec.frameMessage(ScoreRequest.newBuilder()
+                        .setUserId(1)
                         .addCandidateIds(1)
                         .putFeatures("x", column)
                         .build())

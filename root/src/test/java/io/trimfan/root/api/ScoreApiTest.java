@@ -44,6 +44,7 @@ class ScoreApiTest extends AbstractApiTest {
             FakeScoringService.CATALOG.getUnionSignature().getId();
 
     private static final ScoreRequest LARGE_REQUEST = ScoreRequest.newBuilder()
+            .setUserId(1)
             .addAllCandidateIds(Collections.nCopies(5_000, 1L))
             .build();
 
@@ -122,6 +123,7 @@ class ScoreApiTest extends AbstractApiTest {
     @Test
     void oversizedRequestsAreRefusedAndConnectionsStayUsable() {
         ScoreRequest largest = ScoreRequest.newBuilder()
+                .setUserId(1)
                 .addAllCandidateIds(Collections.nCopies(ApiLimits.MAX_ENTITY_COUNT, 1L))
                 .build();
         ScoreRequest tooLong = REQUEST.toBuilder()

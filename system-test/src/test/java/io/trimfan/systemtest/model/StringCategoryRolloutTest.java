@@ -178,7 +178,10 @@ class StringCategoryRolloutTest {
     }
 
     private ScoreRequest.Builder createRequest(long firstId) {
-        return ScoreRequest.newBuilder().setDeadlineMs(DEADLINE_MILLIS).addAllCandidateIds(listIds(firstId));
+        return ScoreRequest.newBuilder()
+                .setUserId(0)
+                .setDeadlineMs(DEADLINE_MILLIS)
+                .addAllCandidateIds(listIds(firstId));
     }
 
     private Map<String, FeatureColumn> createColumns() {
