@@ -1,5 +1,7 @@
 package io.trimfan.systemtest;
 
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -47,6 +49,15 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat(resideInAPackage("io.trimfan..").and(not(resideInAnyPackage(allowedPackages))))
                 .allowEmptyShould(true)
+                .check(CLASSES);
+    }
+
+    @Test
+    void clientApiHasNoPackageCycle() {
+        slices().matching("io.trimfan.root.(**)")
+                .that(describe("are in the client API", slice -> slice.getNamePart(1).startsWith("api")))
+                .should()
+                .beFreeOfCycles()
                 .check(CLASSES);
     }
 

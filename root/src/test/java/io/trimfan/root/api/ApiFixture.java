@@ -27,13 +27,13 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A real server on a loopback port, in front of a fake scoring service, with stock gRPC and HTTP clients. */
-final class ApiFixture implements AutoCloseable {
-    static final ScoreRequest REQUEST =
+public final class ApiFixture implements AutoCloseable {
+    public static final ScoreRequest REQUEST =
             ScoreRequest.newBuilder().setUserId(1).addCandidateIds(2).build();
     static final String JSON_REQUEST = "{\"user_id\":1,\"candidate_ids\":[2]}";
-    static final Duration TIMEOUT = Duration.ofMinutes(1);
+    public static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-    final FakeScoringService service = new FakeScoringService();
+    public final FakeScoringService service = new FakeScoringService();
     final FeatureStore store;
     final ApiServer server;
     final ManagedChannel channel;

@@ -11,6 +11,7 @@ import com.google.common.base.Strings;
 import io.grpc.Status;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.root.api.call.ApiLimits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -35,7 +35,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Records queries and permits, and answers with whatever a test sets. */
-final class FakeScoringService implements ScoringService {
+public final class FakeScoringService implements ScoringService {
     static final Catalog CATALOG = Catalog.parse("""
             {"features":[
               {"name":"age","scope":"user","type":"int8"},
@@ -52,7 +52,7 @@ final class FakeScoringService implements ScoringService {
     final AtomicInteger heldPermitCount = new AtomicInteger();
     final Queue<ScoreQuery> queries = new ConcurrentLinkedQueue<>();
     final Queue<Long> invalidatedIds = new ConcurrentLinkedQueue<>();
-    volatile Catalog catalog = CATALOG;
+    public volatile Catalog catalog = CATALOG;
     volatile boolean ready = true;
     volatile boolean overloaded;
     volatile boolean catalogCurrent = true;

@@ -16,6 +16,7 @@ import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.admission.RootMemory;
+import io.trimfan.root.api.call.ApiLimits;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;

@@ -11,6 +11,7 @@ import io.opentelemetry.sdk.common.CompletableResultCode;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.export.SpanExporter;
 import io.trimfan.node.Credentials;
+import io.trimfan.root.api.http.ClientPort;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;

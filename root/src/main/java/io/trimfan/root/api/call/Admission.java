@@ -1,0 +1,17 @@
+package io.trimfan.root.api.call;
+
+import com.linecorp.armeria.common.HttpData;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The decision on a request, which is made from its headers, before any of its body is buffered. */
+public sealed interface Admission permits Admission.Admitted, ApiError {
+    /**
+     * A request that may proceed.
+     *
+     * @param bodyHandler decodes the body and carries the request out, and returns the content of the response
+     * @param permitReleaser called exactly once, when the response is ready or the call has failed
+     */
+    record Admitted(Function<byte[], CompletableFuture<HttpData>> bodyHandler, Runnable permitReleaser)
+            implements Admission {}
+}

@@ -1,0 +1,46 @@
+package io.trimfan.root.api.call;
+
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.RequestHeaders;
+import io.netty.buffer.ByteBufAllocator;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.root.scoring.ScoreResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of one protocol. Stateless. Decoding fails only with a {@link io.trimfan.core.TrimfanException}. */
+public interface ApiCodec {
+    String getProtocolName();
+
+    String getPath(ApiMethod method);
+
+    /** Returns the timeout that the protocol carries outside the message, if any. */
+    @Nullable
+    Duration findTimeout(RequestHeaders headers);
+
+    boolean isCompressed(RequestHeaders headers, byte[] body);
+
+    /** Returns a compressed {@code body} as it would be uncompressed. See {@link Compression#decompressBody}. */
+    byte[] decompressBody(RequestHeaders headers, byte[] body, IntConsumer reserver);
+
+    ScoreArguments decodeScoreRequest(byte[] body, FeatureResolver resolver);
+
+    /** {@code debugInputs} has one JSON object per candidate, or is empty. */
+    HttpData encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator);
+
+    WriteBatch decodeWriteRequest(byte[] body, Catalog catalog);
+
+    HttpData encodeWriteResponse(long[] revisions);
+
+    DeleteBatch decodeDeleteRequest(byte[] body);
+
+    HttpData encodeDeleteResponse(int deletedCount);
+
+    /** Returns the successful response with {@code content}, which one of the methods above has encoded. */
+    HttpResponse toResponse(HttpData content);
+
+    HttpResponse encodeError(ApiError error);
+}

@@ -1,0 +1,13 @@
+package io.trimfan.root.api.call;
+
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.MethodDescriptor;
+import io.trimfan.node.Role;
+
+/** One method of the client API, independent of the protocol that carries it. */
+public record ApiMethod(MethodDescriptor<?, ?> grpcMethod, String jsonPath, Role role, Handler handler) {
+    @FunctionalInterface
+    public interface Handler {
+        Admission admitCall(ServiceRequestContext context, ApiCodec codec);
+    }
+}

@@ -1,0 +1,71 @@
+package io.trimfan.root.api.call;
+
+import com.linecorp.armeria.common.HttpData;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.store.EntityWrite;
+import io.trimfan.store.FeatureStore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** The WriteFeatures and DeleteEntities methods. They have their own permits, so they never take a scoring call's. */
+public final class FeatureWriteHandler {
+    private static final ApiError OVERLOADED = ApiError.of(
+            Code.RESOURCE_EXHAUSTED,
+            "the limit of %d concurrent writes is reached; retry later, or send larger batches"
+                    .formatted(ApiLimits.MAX_CONCURRENT_WRITES));
+
+    private final ScoringService service;
+    private final FeatureStore store;
+    private final Semaphore permits = new Semaphore(ApiLimits.MAX_CONCURRENT_WRITES);
+
+    public FeatureWriteHandler(ScoringService service, FeatureStore store) {
+        this.service = service;
+        this.store = store;
+    }
+
+    public Admission admitWrite(ApiCodec codec) {
+        return admitCall(body -> {
+            WriteBatch batch = codec.decodeWriteRequest(body, service.getCatalog());
+            long[] ids = batch.getWrites().stream().mapToLong(EntityWrite::id).toArray();
+            return invalidateAfter(store.writeRows(batch.getScope(), batch.getWrites()), batch.getScope(), ids)
+                    .thenApply(codec::encodeWriteResponse);
+        });
+    }
+
+    public Admission admitDelete(ApiCodec codec) {
+        return admitCall(body -> {
+            DeleteBatch batch = codec.decodeDeleteRequest(body);
+            return invalidateAfter(store.deleteEntities(batch.scope(), batch.ids()), batch.scope(), batch.ids())
+                    .thenApply(codec::encodeDeleteResponse);
+        });
+    }
+
+    private Admission admitCall(Function<byte[], CompletableFuture<HttpData>> bodyHandler) {
+        if (!service.isReady()) {
+            return ApiError.NOT_READY;
+        }
+        return permits.availablePermits() == 0
+                ? OVERLOADED
+                : new Admission.Admitted(body -> runCall(bodyHandler, body), () -> {});
+    }
+
+    // The permit is taken after the upload, which a client can stall.
+    private CompletableFuture<HttpData> runCall(
+            Function<byte[], CompletableFuture<HttpData>> bodyHandler, byte[] body) {
+        if (!permits.tryAcquire()) {
+            throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "%s", OVERLOADED.message());
+        }
+        return CompletableFuture.completedFuture(body)
+                .thenCompose(bodyHandler)
+                .whenComplete((_, _) -> permits.release());
+    }
+
+    // A failed batch may have changed some of its entities, so it invalidates them too.
+    private <T> CompletableFuture<T> invalidateAfter(CompletableFuture<T> change, Scope scope, long[] ids) {
+        return change.whenComplete((_, _) -> service.invalidateRows(scope, ids));
+    }
+}

@@ -1,0 +1,48 @@
+package io.trimfan.root.api.call;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.google.common.collect.Comparators;
+import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.root.scoring.ScoreQuery;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A decoded scoring request. It holds the validation that both protocols share. */
+@SuppressWarnings("ArrayRecordComponent") // Boxed IDs would cost an allocation per candidate.
+public record ScoreArguments(
+        long userId,
+        long[] candidateIds,
+        InlineFeatures features,
+        long deadlineMillis,
+        List<String> partitions,
+        List<String> models,
+        boolean debug) {
+    public static final long DEFAULT_DEADLINE_MILLIS = ScoreQuery.DEFAULT_TIMEOUT.toMillis();
+
+    public ScoreArguments {
+        if (deadlineMillis < 1 || deadlineMillis > ApiLimits.MAX_DEADLINE_MILLIS) {
+            throw invalidArgument("deadline_ms=%d, expected 1 to %d", deadlineMillis, ApiLimits.MAX_DEADLINE_MILLIS);
+        }
+        if (!partitions.isEmpty() && !models.isEmpty()) {
+            throw invalidArgument("the request has both 'partitions' and 'models', expected at most one of them");
+        }
+    }
+
+    /** Called before the inline features are checked against the count, which would give a less clear error. */
+    public static void checkCandidateCount(int candidateCount) {
+        if (candidateCount == 0) {
+            throw invalidArgument("'candidate_ids' requires at least one ID");
+        }
+    }
+
+    /** Returns the query, whose timeout is the shorter of the message's and {@code protocolTimeout}. */
+    ScoreQuery toQuery(@Nullable Duration protocolTimeout) {
+        Duration timeout = Duration.ofMillis(deadlineMillis);
+        if (protocolTimeout != null) {
+            timeout = Comparators.min(timeout, protocolTimeout);
+        }
+        return new ScoreQuery(userId, candidateIds, features, timeout, partitions, models, debug);
+    }
+}

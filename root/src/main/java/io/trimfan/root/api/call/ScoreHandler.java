@@ -1,0 +1,121 @@
+package io.trimfan.root.api.call;
+
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.AsciiString;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.trace.RequestTiming;
+import io.trimfan.root.trace.TraceExporter;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The Score method. */
+public final class ScoreHandler {
+    private static final ApiError OVERLOADED =
+            ApiError.of(Code.RESOURCE_EXHAUSTED, "the root is overloaded; retry later");
+
+    private static final AsciiString SERVER_TIMING = HttpHeaderNames.of("server-timing");
+
+    private final ScoringService service;
+    private final BooleanSupplier readiness;
+    private final @Nullable TraceExporter traces;
+    private final FeatureResolver resolver;
+    private final Semaphore debugPermits = new Semaphore(ApiLimits.MAX_CONCURRENT_DEBUG_CALLS);
+    private final Counter partialResponses;
+    private final Counter lateResponses;
+
+    public ScoreHandler(
+            ScoringService service, BooleanSupplier readiness, MeterRegistry registry, @Nullable TraceExporter traces) {
+        this.traces = traces;
+        this.service = service;
+        this.readiness = readiness;
+        resolver = new FeatureResolver(service);
+        partialResponses = Counter.builder("trimfan.api.partial.responses")
+                .description("Responses that list a missing partition")
+                .register(registry);
+        lateResponses = Counter.builder("trimfan.api.late.responses")
+                .description("Responses that were encoded after their deadline")
+                .register(registry);
+    }
+
+    public Admission admitCall(ServiceRequestContext context, ApiCodec codec) {
+        if (!readiness.getAsBoolean()) {
+            return ApiError.NOT_READY;
+        }
+        Permit permit = service.tryAdmit();
+        return permit == null
+                ? OVERLOADED
+                : new Admission.Admitted(body -> scoreRequest(context, codec, body, permit), permit::release);
+    }
+
+    private CompletableFuture<HttpData> scoreRequest(
+            ServiceRequestContext context, ApiCodec codec, byte[] body, Permit permit) {
+        long bodyNanos = System.nanoTime();
+        ScoreArguments arguments = codec.decodeScoreRequest(body, resolver);
+        ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()));
+        if (arguments.debug()) {
+            return scoreWithInputs(context, codec, query, permit);
+        }
+
+        // Encoding on the connection's event loop frees the lane, and leaves the bytes in the cache of the core that
+        // sends them.
+        return service.score(query, permit)
+                .thenApplyAsync(
+                        result -> {
+                            HttpData response = codec.encodeScoreResponse(result, List.of(), context.alloc());
+                            RequestTiming timing = new RequestTiming(
+                                    permit.getAdmissionNanos(),
+                                    bodyNanos,
+                                    result.timeline(),
+                                    System.nanoTime(),
+                                    Instant.now());
+                            recordOutcome(context, query, result, timing);
+                            return response;
+                        },
+                        context.eventLoop().withoutContext());
+    }
+
+    private void recordOutcome(
+            ServiceRequestContext context, ScoreQuery query, ScoreResult result, RequestTiming timing) {
+        boolean late = timing.endNanos() - timing.startNanos() > query.timeout().toNanos();
+        if (!result.missingPartitions().isEmpty()) {
+            partialResponses.increment();
+        }
+        if (late) {
+            lateResponses.increment();
+        }
+        context.setAdditionalResponseHeader(SERVER_TIMING, timing.formatHeader(result));
+        if (traces != null) {
+            traces.recordRequest(context.request().headers(), result, timing, late);
+        }
+    }
+
+    // The inputs can be hundreds of times larger than the scores, so they are formatted off the event loop.
+    private CompletableFuture<HttpData> scoreWithInputs(
+            ServiceRequestContext context, ApiCodec codec, ScoreQuery query, Permit permit) {
+        if (!debugPermits.tryAcquire()) {
+            throw new TrimfanException(
+                    Code.RESOURCE_EXHAUSTED,
+                    "the limit of %d concurrent debug requests is reached; retry later",
+                    ApiLimits.MAX_CONCURRENT_DEBUG_CALLS);
+        }
+        return service.score(query, permit)
+                .thenApplyAsync(
+                        result -> codec.encodeScoreResponse(
+                                result, DebugInputs.formatRows(result, service.getCatalog()), context.alloc()),
+                        context.blockingTaskExecutor())
+                .whenComplete((_, _) -> debugPermits.release());
+    }
+}

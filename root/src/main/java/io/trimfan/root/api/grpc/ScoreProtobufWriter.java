@@ -1,0 +1,126 @@
+package io.trimfan.root.api.grpc;
+
+import static io.trimfan.api.v1.PartitionResult.SCORES_FIELD_NUMBER;
+import static io.trimfan.api.v1.ScoreResponse.CANDIDATE_REVISIONS_FIELD_NUMBER;
+import static io.trimfan.api.v1.ScoreResponse.RESULTS_FIELD_NUMBER;
+
+import com.google.common.base.Strings;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Message;
+import com.google.protobuf.WireFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.trimfan.api.v1.ScoreResponse;
+import io.trimfan.api.v1.UnscoredCandidate;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.root.scoring.MissingPartition;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.root.scoring.ScoreResult;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+
+/**
+ * Serializes a {@link ScoreResponse} as one gRPC message in a pooled buffer.
+ *
+ * <p>Scores are 95% of the bytes, and generated code would copy them one by one, twice. So generated code serializes
+ * only the small fields, and each partition's scores are appended with one bulk copy. Fields may come in any order.
+ */
+public final class ScoreProtobufWriter {
+    private ScoreProtobufWriter() {}
+
+    /** The caller owns the returned buffer. */
+    public static ByteBuf writeResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
+        byte[] envelope = toEnvelope(result, debugInputs).toByteArray();
+        List<PartitionResult> partitions = result.results();
+        byte[][] headers = new byte[partitions.size()][];
+        FetchedRows candidates = result.snapshot().candidates();
+        int revisionsSize = candidates.getCount() * Long.BYTES;
+        int messageSize = envelope.length + getFieldSize(CANDIDATE_REVISIONS_FIELD_NUMBER, revisionsSize);
+        for (int index = 0; index < headers.length; index++) {
+            headers[index] = toMessageWithoutScores(partitions.get(index)).toByteArray();
+            messageSize = Math.addExact(
+                    messageSize,
+                    getFieldSize(RESULTS_FIELD_NUMBER, getResultSize(headers[index], partitions.get(index))));
+        }
+
+        int frameSize = GrpcCodec.PREFIX_BYTES + messageSize;
+        ByteBuf frame = allocator.directBuffer(frameSize);
+        ByteBuffer output = GrpcCodec.writePrefix(frame.nioBuffer(0, frameSize), messageSize);
+        output.order(ByteOrder.LITTLE_ENDIAN).put(envelope);
+        writeFieldStart(output, CANDIDATE_REVISIONS_FIELD_NUMBER, revisionsSize);
+        for (int index = 0; index < candidates.getCount(); index++) {
+            output.putLong(candidates.getRevision(index));
+        }
+        for (int index = 0; index < headers.length; index++) {
+            writeResult(output, headers[index], partitions.get(index));
+        }
+        return frame.writerIndex(frameSize);
+    }
+
+    /** Returns the response without its results and candidate revisions. */
+    private static ScoreResponse toEnvelope(ScoreResult result, List<String> debugInputs) {
+        ScoreResponse.Builder response = ScoreResponse.newBuilder()
+                .setRequestId(result.requestId())
+                .setComplete(result.isComplete())
+                .setUserRevision(result.snapshot().user().getRevision(0))
+                .setUserColdStart(result.isColdStartUser())
+                .addAllDebugInputs(debugInputs);
+        for (MissingPartition missing : result.missingPartitions()) {
+            response.addMissingPartitionsBuilder()
+                    .setPartition(missing.partition())
+                    .setReason(missing.reason().name());
+        }
+        result.findColdStartCandidates().stream().forEach(response::addColdStartIndexes);
+        return response.build();
+    }
+
+    private static void writeResult(ByteBuffer output, byte[] header, PartitionResult partition) {
+        writeFieldStart(output, RESULTS_FIELD_NUMBER, getResultSize(header, partition));
+        output.put(header);
+        writeFieldStart(output, SCORES_FIELD_NUMBER, getScoresSize(partition));
+        output.asFloatBuffer().put(partition.scores());
+        output.position(output.position() + getScoresSize(partition));
+    }
+
+    private static void writeFieldStart(ByteBuffer output, int fieldNumber, int contentSize) {
+        writeVarint(output, (fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        writeVarint(output, contentSize);
+    }
+
+    private static void writeVarint(ByteBuffer output, int value) {
+        for (; value >= 0x80; value >>>= 7) {
+            output.put((byte) (value | 0x80));
+        }
+        output.put((byte) value);
+    }
+
+    private static Message toMessageWithoutScores(PartitionResult partition) {
+        var message = io.trimfan.api.v1.PartitionResult.newBuilder()
+                .setPartition(partition.partition())
+                .setModel(partition.model())
+                .setVersion(partition.version())
+                .setSignatureId(partition.signatureId().toString())
+                .setLeafId(partition.leafId());
+        for (Unscored unscored : partition.unscored()) {
+            message.addUnscored(UnscoredCandidate.newBuilder()
+                    .setIndex(unscored.index())
+                    .setReason(unscored.reason().name())
+                    .setFeature(Strings.nullToEmpty(unscored.feature())));
+        }
+        return message.build();
+    }
+
+    private static int getResultSize(byte[] header, PartitionResult partition) {
+        return header.length + getFieldSize(SCORES_FIELD_NUMBER, getScoresSize(partition));
+    }
+
+    private static int getScoresSize(PartitionResult partition) {
+        return partition.scores().length * Float.BYTES;
+    }
+
+    private static int getFieldSize(int fieldNumber, int contentSize) {
+        return CodedOutputStream.computeUInt32Size(fieldNumber, contentSize) + contentSize;
+    }
+}

@@ -1,0 +1,115 @@
+package io.trimfan.root.api.grpc;
+
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
+import io.trimfan.api.v1.DeleteEntitiesRequest;
+import io.trimfan.api.v1.EntityScope;
+import io.trimfan.api.v1.WriteFeaturesRequest;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.column.Column;
+import io.trimfan.root.api.call.ApiLimits;
+import io.trimfan.root.api.call.DeleteBatch;
+import io.trimfan.root.api.call.WriteBatch;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads one {@link WriteFeaturesRequest} or {@link DeleteEntitiesRequest}.
+ *
+ * <p>Generated code would parse all of a write before any limit applies, into objects of up to 18 times its size. This
+ * class parses one column at a time, and only those of the written groups.
+ */
+final class WriteProtobufReader {
+    private static final int SCOPE = (WriteFeaturesRequest.SCOPE_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
+    private static final int GROUP = (WriteFeaturesRequest.GROUPS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
+    private static final int UNPACKED_ID = (WriteFeaturesRequest.IDS_FIELD_NUMBER << 3) | WIRETYPE_FIXED64;
+    private static final int PACKED_IDS = (WriteFeaturesRequest.IDS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
+    private static final int FEATURE = (WriteFeaturesRequest.FEATURES_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
+    private static final Parser<DeleteEntitiesRequest> DELETE_PARSER =
+            DiscardUnknownFieldsParser.wrap(DeleteEntitiesRequest.parser());
+
+    private WriteProtobufReader() {}
+
+    static DeleteBatch readDeleteRequest(byte[] bytes, int offset, int length) throws IOException {
+        DeleteEntitiesRequest request = DELETE_PARSER.parseFrom(bytes, offset, length);
+        ApiLimits.checkCount("ids", request.getIdsCount(), ApiLimits.MAX_ENTITY_COUNT);
+        return new DeleteBatch(toScope(request.getScopeValue()), Longs.toArray(request.getIdsList()));
+    }
+
+    // Two passes, because a column can be decoded only after scope, groups and IDs, which may follow it.
+    static WriteBatch readWriteRequest(byte[] bytes, int offset, int length, Catalog catalog) throws IOException {
+        int scopeNumber = EntityScope.ENTITY_SCOPE_UNSPECIFIED_VALUE;
+        List<String> groups = new ArrayList<>();
+        ProtobufFields.IdList idList = new ProtobufFields.IdList("ids");
+        CodedInputStream input = ProtobufFields.openMessage(bytes, offset, length);
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            switch (tag) {
+                case SCOPE -> scopeNumber = input.readEnum();
+                case GROUP -> ProtobufFields.readName(input, "groups", groups);
+                case PACKED_IDS -> idList.readPackedIds(input);
+                case UNPACKED_ID -> idList.readUnpackedId(input);
+                default -> input.skipField(tag);
+            }
+        }
+        WriteBatch batch = new WriteBatch(catalog, toScope(scopeNumber), groups);
+        long[] ids = idList.copyIds();
+        addRows(batch, ids, readColumns(ProtobufFields.openMessage(bytes, offset, length), batch, ids.length));
+        return batch;
+    }
+
+    private static Map<WriteBatch.Field, Column> readColumns(CodedInputStream input, WriteBatch batch, int rowCount)
+            throws IOException {
+        Map<WriteBatch.Field, ByteBuffer> serializedColumns = new LinkedHashMap<>();
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            if (tag == FEATURE) {
+                ProtobufFields.FeatureEntry entry = ProtobufFields.readFeatureEntry(input);
+                serializedColumns.put(batch.getField(entry.name()), entry.column());
+            } else {
+                input.skipField(tag);
+            }
+        }
+        Map<WriteBatch.Field, Column> columns = new LinkedHashMap<>();
+        for (Map.Entry<WriteBatch.Field, ByteBuffer> entry : serializedColumns.entrySet()) {
+            columns.put(entry.getKey(), ColumnDecoder.readColumn(entry.getKey().feature(), entry.getValue(), rowCount));
+        }
+        return columns;
+    }
+
+    private static void addRows(WriteBatch batch, long[] ids, Map<WriteBatch.Field, Column> columns) {
+        try {
+            for (int row = 0; row < ids.length; row++) {
+                for (Map.Entry<WriteBatch.Field, Column> entry : columns.entrySet()) {
+                    entry.getKey().setValue(entry.getValue().getValue(row));
+                }
+                batch.finishRow(ids[row]);
+            }
+        } catch (TrimfanException e) {
+            throw batch.addRowIndex(e);
+        }
+    }
+
+    private static Scope toScope(int number) {
+        return switch (number) {
+            case EntityScope.ENTITY_SCOPE_USER_VALUE -> Scope.USER;
+            case EntityScope.ENTITY_SCOPE_CANDIDATE_VALUE -> Scope.CANDIDATE;
+            default ->
+                throw invalidArgument(
+                        "scope=%s, expected ENTITY_SCOPE_USER or ENTITY_SCOPE_CANDIDATE",
+                        requireNonNullElse(EntityScope.forNumber(number), EntityScope.UNRECOGNIZED));
+        };
+    }
+}

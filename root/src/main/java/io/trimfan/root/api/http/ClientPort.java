@@ -1,0 +1,133 @@
+package io.trimfan.root.api.http;
+
+import com.google.common.net.HostAndPort;
+import com.linecorp.armeria.common.TlsKeyPair;
+import com.linecorp.armeria.common.util.EventLoopGroups;
+import com.linecorp.armeria.common.util.Exceptions;
+import com.linecorp.armeria.server.GracefulShutdown;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.node.TlsFiles;
+import io.trimfan.root.admission.MemoryBudget;
+import io.trimfan.root.admission.RootMemory;
+import io.trimfan.root.api.call.ApiLimits;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The listening socket of the client API: its threads, HTTP settings, TLS, and the drain of its connections. */
+public final class ClientPort implements AutoCloseable {
+    private static final int MAX_EVENT_LOOPS = 8;
+    private static final int BLOCKING_THREADS = 4;
+    // Applies to health and reflection, which need no token. UnaryEndpoint has its own limit.
+    private static final int MAX_UNAUTHENTICATED_BODY_BYTES = 64 << 10;
+    // gRPC clients reset each call that expires. Armeria's default, 400 a minute, would disconnect them under overload.
+    private static final int MAX_RESETS_PER_SECOND = 20_000;
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration DRAIN_QUIET_PERIOD = Duration.ofMillis(200);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final MemoryBudget responseBudget = RootMemory.createResponseBudget();
+    private final EventLoopGroup eventLoops;
+    private final Server server;
+    private volatile boolean draining;
+
+    /** Starts listening on {@code address}. {@code routeBinder} adds the routes, and may schedule on the event loops. */
+    public ClientPort(
+            HostAndPort address, @Nullable TlsFiles tls, BiConsumer<ServerBuilder, EventLoopGroup> routeBinder) {
+        this(address, tls, ConnectionAge.DEFAULT_MAX, routeBinder);
+    }
+
+    public ClientPort(
+            HostAndPort address,
+            @Nullable TlsFiles tls,
+            Duration maxConnectionAge,
+            BiConsumer<ServerBuilder, EventLoopGroup> routeBinder) {
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOPS);
+        eventLoops = EventLoopGroups.newEventLoopGroup(threadCount, "api", /* useDaemonThreads= */ true);
+        ServerBuilder builder = createBuilder(maxConnectionAge);
+        InetSocketAddress socketAddress = new InetSocketAddress(address.getHost(), address.getPort());
+        try {
+            if (tls == null) {
+                builder.http(socketAddress);
+            } else {
+                tls.checkPrivateKeyPermissions();
+                builder.https(socketAddress)
+                        .tls(TlsKeyPair.of(
+                                tls.privateKey().toFile(), tls.certificate().toFile()));
+            }
+            routeBinder.accept(builder, eventLoops);
+            server = builder.build();
+            server.start().join();
+        } catch (RuntimeException e) {
+            var _ = eventLoops.shutdownGracefully();
+            throw new TrimfanException(
+                    Code.UNAVAILABLE,
+                    e,
+                    "cannot listen on %s: %s",
+                    address,
+                    Exceptions.peel(e).getMessage());
+        }
+    }
+
+    private ServerBuilder createBuilder(Duration maxConnectionAge) {
+        return Server.builder()
+                .workerGroup(eventLoops, /* shutdownOnStop= */ true)
+                .blockingTaskExecutor(BLOCKING_THREADS)
+                .meterRegistry(new CompositeMeterRegistry()) // Without children, it discards Armeria's own meters.
+                // It would warn of each call that a client cancels. ApiError logs real failures.
+                .unloggedExceptionsReportInterval(Duration.ZERO)
+                .disableServerHeader()
+                .disableDateHeader()
+                .maxNumConnections(ApiLimits.MAX_CONNECTIONS)
+                .maxRequestLength(MAX_UNAUTHENTICATED_BODY_BYTES)
+                .idleTimeout(IDLE_TIMEOUT, /* keepAliveOnPing= */ true)
+                .http2MaxStreamsPerConnection(ApiLimits.MAX_STREAMS_PER_CONNECTION)
+                .http2MaxResetFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
+                .gracefulShutdown(GracefulShutdown.builder()
+                        .quietPeriod(DRAIN_QUIET_PERIOD)
+                        .timeout(DRAIN_TIMEOUT)
+                        .build())
+                .errorHandler(new HttpErrorRenderer())
+                .childChannelPipelineCustomizer(pipeline -> {
+                    connections.add(pipeline.channel());
+                    ConnectionAge.registerConnection(pipeline.channel(), maxConnectionAge);
+                    listeners.add(pipeline.channel().parent());
+                    UnsentResponses.registerConnection(pipeline.channel(), responseBudget);
+                })
+                .decorator((delegate, context, request) -> {
+                    UnsentResponses.reserveCall(context);
+                    if (draining || ConnectionAge.isExpired(context)) {
+                        var _ = context.initiateConnectionShutdown();
+                    }
+                    return delegate.serve(context, request);
+                });
+    }
+
+    public int getPort() {
+        return server.activeLocalPort();
+    }
+
+    /**
+     * Refuses new connections, tells each active client to move (GOAWAY or {@code Connection: close}) while still
+     * serving its requests, and returns when the connections are closed. The threads end shortly afterwards.
+     */
+    @Override
+    public void close() {
+        // Armeria alone accepts connections until traffic stops, and aborts the calls in progress if it never does.
+        listeners.close().awaitUninterruptibly();
+        draining = true;
+        var _ = server.stop();
+        connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis());
+    }
+}

@@ -1,0 +1,139 @@
+package io.trimfan.root.api.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.linecorp.armeria.common.ExchangeType;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.RoutingContext;
+import com.linecorp.armeria.server.ServiceOptions;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import io.trimfan.root.admission.MemoryBudget;
+import io.trimfan.root.api.call.Admission;
+import io.trimfan.root.api.call.ApiCodec;
+import io.trimfan.root.api.call.ApiError;
+import io.trimfan.root.api.call.ApiMethod;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/**
+ * Serves one method over one protocol: authorizes, admits, buffers the body, executes, and records metrics.
+ *
+ * <p>gRPC calls take this path too, instead of generated service stubs, which buffer and parse a message before the
+ * service can refuse it. See journal/client-api.md.
+ */
+public final class UnaryEndpoint implements HttpService {
+    // Decoding a larger body would delay the event loop's other connections by milliseconds.
+    private static final int MAX_EVENT_LOOP_BODY_BYTES = 256 << 10;
+
+    private static final ServiceOptions OPTIONS = ServiceOptions.builder()
+            // BodyReader, the scoring deadline and the feature store enforce these two limits.
+            .maxRequestLength(0)
+            .requestTimeoutMillis(0)
+            // Some clients lose a refusal if Armeria resets its stream during the upload, so only BodyReader aborts.
+            .requestAutoAbortDelayMillis(Long.MAX_VALUE)
+            .build();
+
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 5, 10, 25, 50, 80, 120, 250, 1_000, 5_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private final ApiMethod method;
+    private final ApiCodec codec;
+    private final Authorizer authorizer;
+    private final MemoryBudget byteBudget;
+    private final Timer latencyTimer;
+    private final Function<String, Counter> errorCounterFactory;
+    private final Map<String, Counter> errorCounters = new ConcurrentHashMap<>();
+
+    public UnaryEndpoint(
+            ApiMethod method, ApiCodec codec, Authorizer authorizer, MemoryBudget byteBudget, MeterRegistry registry) {
+        this.method = method;
+        this.codec = codec;
+        this.authorizer = authorizer;
+        this.byteBudget = byteBudget;
+        Tags tags = Tags.of(
+                "method", requireNonNull(method.grpcMethod().getBareMethodName()), "protocol", codec.getProtocolName());
+        latencyTimer = Timer.builder("trimfan.api.call")
+                .description("Successful calls, from their headers until the response is encoded")
+                .tags(tags)
+                .serviceLevelObjectives(LATENCY_BUCKETS)
+                .register(registry);
+        errorCounterFactory = code -> Counter.builder("trimfan.api.errors")
+                .description("Calls that were refused or failed")
+                .tags(tags.and("code", code))
+                .register(registry);
+    }
+
+    @Override
+    public ServiceOptions options() {
+        return OPTIONS;
+    }
+
+    @Override
+    public ExchangeType exchangeType(RoutingContext routingContext) {
+        return ExchangeType.REQUEST_STREAMING;
+    }
+
+    @Override
+    public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+        BodyReader reader = new BodyReader(request, context.eventLoop().withoutContext(), byteBudget);
+        ApiError refusal = authorizer.findRefusal(request.headers(), method.role());
+        return switch (refusal != null ? refusal : method.handler().admitCall(context, codec)) {
+            case ApiError error -> {
+                reader.discardBody();
+                yield reportError(error);
+            }
+            case Admission.Admitted call -> HttpResponse.of(executeCall(context, reader, call));
+        };
+    }
+
+    private CompletableFuture<HttpResponse> executeCall(
+            ServiceRequestContext context, BodyReader reader, Admission.Admitted call) {
+        long startNanos = System.nanoTime();
+
+        return reader.readBody()
+                .thenCompose(body -> handleBody(context, reader, call, body))
+                .thenApply(content -> codec.toResponse(UnsentResponses.reserveContent(context, content)))
+                .handle((response, failure) -> {
+                    reader.releaseBudget();
+                    call.permitReleaser().run();
+                    if (failure != null) {
+                        return reportError(ApiError.of(failure));
+                    }
+                    latencyTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+                    return response;
+                });
+    }
+
+    private CompletableFuture<HttpData> handleBody(
+            ServiceRequestContext context, BodyReader reader, Admission.Admitted call, byte[] body) {
+        RequestHeaders headers = context.request().headers();
+        boolean compressed = codec.isCompressed(headers, body);
+        if (!compressed && body.length <= MAX_EVENT_LOOP_BODY_BYTES) {
+            return call.bodyHandler().apply(body);
+        }
+        return CompletableFuture.completedFuture(body)
+                .thenComposeAsync(
+                        _ -> call.bodyHandler()
+                                .apply(compressed ? codec.decompressBody(headers, body, reader::reserveBytes) : body),
+                        context.blockingTaskExecutor());
+    }
+
+    private HttpResponse reportError(ApiError error) {
+        errorCounters.computeIfAbsent(error.code(), errorCounterFactory).increment();
+        return codec.encodeError(error);
+    }
+}

@@ -1,0 +1,119 @@
+package io.trimfan.root.api.json;
+
+import io.trimfan.root.api.call.ApiMethod;
+import io.trimfan.root.api.call.FeatureResolver;
+import io.trimfan.root.api.call.Compression;
+import io.trimfan.root.api.call.DeleteBatch;
+import io.trimfan.root.api.call.WriteBatch;
+import io.trimfan.root.api.call.ApiCodec;
+import io.trimfan.root.api.call.ApiError;
+import io.trimfan.root.api.call.ScoreArguments;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import io.netty.buffer.ByteBufAllocator;
+import io.trimfan.core.Json;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.root.scoring.ScoreResult;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP/JSON calls. Requests may have any Content-Type, so that a plain {@code curl -d} works. */
+public enum JsonCodec implements ApiCodec {
+    INSTANCE;
+
+    private record ErrorDetail(String code, String message) {}
+
+    @Override
+    public String getProtocolName() {
+        return "json";
+    }
+
+    @Override
+    public String getPath(ApiMethod method) {
+        return method.jsonPath();
+    }
+
+    @Override
+    public @Nullable Duration findTimeout(RequestHeaders headers) {
+        return null;
+    }
+
+    @Override
+    public boolean isCompressed(RequestHeaders headers, byte[] body) {
+        // Some clients put a character set in this header. No compressed format starts as a JSON object does.
+        return !getEncoding(headers).equalsIgnoreCase(Compression.IDENTITY) && (body.length == 0 || body[0] != '{');
+    }
+
+    @Override
+    public byte[] decompressBody(RequestHeaders headers, byte[] body, IntConsumer reserver) {
+        return Compression.decompressBody(getEncoding(headers), body, 0, reserver);
+    }
+
+    @Override
+    public ScoreArguments decodeScoreRequest(byte[] body, FeatureResolver resolver) {
+        return new ScoreJsonReader(resolver).readRequest(body);
+    }
+
+    @Override
+    public HttpData encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
+        return HttpData.wrap(ScoreJsonWriter.writeResponse(result, debugInputs, allocator));
+    }
+
+    @Override
+    public WriteBatch decodeWriteRequest(byte[] body, Catalog catalog) {
+        return new WriteJsonReader().readWriteRequest(body, catalog);
+    }
+
+    @Override
+    public HttpData encodeWriteResponse(long[] revisions) {
+        return toContent(Map.of(
+                "revisions", Arrays.stream(revisions).mapToObj(Long::toString).toList()));
+    }
+
+    @Override
+    public DeleteBatch decodeDeleteRequest(byte[] body) {
+        return new WriteJsonReader().readDeleteRequest(body);
+    }
+
+    @Override
+    public HttpData encodeDeleteResponse(int deletedCount) {
+        return toContent(Map.of("deleted_count", deletedCount));
+    }
+
+    @Override
+    public HttpResponse toResponse(HttpData content) {
+        return HttpResponse.of(HttpStatus.OK, MediaType.JSON, content);
+    }
+
+    @Override
+    public HttpResponse encodeError(ApiError error) {
+        ResponseHeadersBuilder headers =
+                ResponseHeaders.builder(error.httpStatus()).contentType(MediaType.JSON);
+        if (error.httpStatus().equals(HttpStatus.UNAUTHORIZED)) {
+            headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        return HttpResponse.of(headers.build(), formatError(error.code(), error.message()));
+    }
+
+    public static HttpData formatError(String code, String message) {
+        return toContent(Map.of("error", new ErrorDetail(code, message)));
+    }
+
+    private static String getEncoding(RequestHeaders headers) {
+        return headers.get(HttpHeaderNames.CONTENT_ENCODING, Compression.IDENTITY);
+    }
+
+    private static HttpData toContent(Object document) {
+        return HttpData.wrap(Json.toBytes(document));
+    }
+}
