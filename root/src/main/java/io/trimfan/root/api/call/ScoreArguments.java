@@ -38,7 +38,7 @@ public record ScoreArguments(
     }
 
     /** Returns the query, whose timeout is the shorter of the message's and {@code protocolTimeout}. */
-    ScoreQuery toQuery(@Nullable Duration protocolTimeout) {
+    public ScoreQuery toQuery(@Nullable Duration protocolTimeout) {
         Duration timeout = Duration.ofMillis(deadlineMillis);
         if (protocolTimeout != null) {
             timeout = Comparators.min(timeout, protocolTimeout);
