@@ -1,10 +1,12 @@
 package io.trimfan.root.admission;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.trimfan.root.admission.QueueMonitor.Delay;
+import io.trimfan.root.admission.QueueMonitor.Sample;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,53 +16,27 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the excess under overload, so that the other requests finish in time. Thread-safe.
+ * Refuses requests only when that lets the others finish in time. Thread-safe.
  *
- * <p>A {@link QueueMonitor} measures the queueing delay of uploads, at the root's lanes, at the store, at each partition and of whole
- * responses. Overload begins when one of them is long and keeps growing. A dead stage gives no samples, a slow one a
- * constant delay, and a stalled connection too few samples to move a median, so none of those causes a refusal.
- *
- * <p>Under overload, a limit applies to the total cost of the requests in progress. By Little's law, changing it by the
- * throughput times some duration changes the queueing delay by that duration, so each window moves the longest delay
- * towards its target. Overload ends when the limit has stopped refusing. See journal/admission.md.
+ * <p>Every window of responses gives one signal, the <i>bottleneck latency</i>: the lowest latency of the slowest stage. The
+ * stages are the event loops, the store, each partition, and the whole of a complete response. {@link CostLimit} turns that
+ * signal into a limit on the requests in progress. See journal/admission.md.
  */
 public final class AdmissionController {
     static final int MAX_REQUEST_COUNT = 1024;
 
-    /** The share of the timeout that the longest queueing delay must exceed for overload to begin. */
-    private static final double OVERLOAD_DELAY_SHARE = 0.5;
-
-    /** A pause or a slowdown raises the delay in at most two windows. */
-    private static final int OVERLOAD_GROWTH_COUNT = 3;
-
-    /** Larger requests wait longer than the median, and a response can wait for the same link again. */
-    private static final double TARGET_DELAY_SHARE = 0.22;
-
-    /** The part of the error that is corrected within one request's latency. */
-    private static final double GAIN = 0.7;
-
-    private static final long RECOVERY_NANOS = SECONDS.toNanos(1);
-
-    /** A request waits for its lane to start, after its fetch, and for its partitions' two round trips. */
-    private static final int LANE_WAITS_PER_REQUEST = 4;
-
     private final LongSupplier clock;
     private final RowMemory rowMemory;
-    private final QueueMonitor uploadQueue = new QueueMonitor(/* measuresWait= */ false);
-    private final QueueMonitor laneQueue = new QueueMonitor(/* measuresWait= */ true);
-    private final QueueMonitor storeQueue = new QueueMonitor(/* measuresWait= */ false);
-    private final QueueMonitor responseQueue = new QueueMonitor(/* measuresWait= */ false);
+    private final QueueMonitor eventLoopQueue = new QueueMonitor();
+    private final QueueMonitor storeQueue = new QueueMonitor();
+    private final QueueMonitor responseQueue = new QueueMonitor();
     private final Map<String, QueueMonitor> partitionQueues = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
+    private final CostLimit limit = new CostLimit();
+
+    @GuardedBy("this")
     private ResponseWindow window;
-
-    /** The permits that were granted under overload and have not started, oldest first. Each has the mean cost. */
-    @GuardedBy("this")
-    private final SequencedSet<RequestPermit> uploads = new LinkedHashSet<>();
-
-    @GuardedBy("this")
-    private double timeoutNanos;
 
     @GuardedBy("this")
     private int activeCount;
@@ -68,45 +44,20 @@ public final class AdmissionController {
     @GuardedBy("this")
     private long activeCost;
 
-    /** Whether the latest request has overlapped with no other. */
-    @GuardedBy("this")
-    private boolean lone;
-
-    /** Infinite outside overload. */
-    @GuardedBy("this")
-    private double costLimit = Double.POSITIVE_INFINITY;
-
-    @GuardedBy("this")
-    private double meanCost = 1;
-
-    @GuardedBy("this")
-    private long lastRefusalNanos;
-
     public AdmissionController(LongSupplier clock, MemoryBudget rowBudget) {
         this.clock = clock;
         rowMemory = new RowMemory(rowBudget);
         window = new ResponseWindow(clock.getAsLong());
     }
 
-    /** Returns null at the limit. An upload counts only under overload and for one timeout, since a client can stall it. */
-    public synchronized @Nullable RequestPermit tryAdmit() {
-        window.recordArrival();
-        while (!uploads.isEmpty() && getNanoTime() - uploads.getFirst().getAdmissionNanos() > timeoutNanos) {
-            uploads.removeFirst();
-        }
-        if (!checkLimit(uploads.size() * meanCost)) {
-            return null;
-        }
-        RequestPermit permit = new RequestPermit(this, rowMemory);
-        if (isOverloaded()) {
-            uploads.add(permit);
-        }
-        return permit;
+    /** Returns null at the limit. The permit counts only once its request is decoded, since a client can stall the upload. */
+    public @Nullable RequestPermit tryAdmit() {
+        return hasCapacity() ? new RequestPermit(this, rowMemory) : null;
     }
 
     /** Returns the monitor for the answers of all leaves of {@code partition}. */
     public QueueMonitor getPartitionQueue(String partition) {
-        return partitionQueues.computeIfAbsent(partition, _ -> new QueueMonitor(/* measuresWait= */ false));
+        return partitionQueues.computeIfAbsent(partition, _ -> new QueueMonitor());
     }
 
     /** Returns the monitor for the time until the store has answered all of a request's lookups. */
@@ -114,109 +65,59 @@ public final class AdmissionController {
         return storeQueue;
     }
 
+    QueueMonitor getEventLoopQueue() {
+        return eventLoopQueue;
+    }
+
     public synchronized boolean isOverloaded() {
-        return Double.isFinite(costLimit);
+        return limit.isActive();
     }
 
     /** Returns the limit in requests of the mean cost. */
     public synchronized int getLimit() {
-        return (int) Math.min(MAX_REQUEST_COUNT, Math.ceil(costLimit / meanCost));
+        return (int) Math.min(MAX_REQUEST_COUNT, Math.ceil(limit.getRequestCount()));
     }
 
     long getNanoTime() {
         return clock.getAsLong();
     }
 
-    synchronized void finishUpload(RequestPermit permit) {
-        uploads.remove(permit);
+    synchronized boolean hasCapacity() {
+        return limit.allowsRequest(activeCost, getNanoTime()) && activeCount < MAX_REQUEST_COUNT;
     }
 
-    /** A root that is short of CPU reads bodies late, so {@code uploadNanos} can be queueing delay too. */
-    synchronized boolean tryStartRequest(long cost, long uploadNanos, boolean expired) {
-        if (expired) {
-            uploadQueue.recordExpiry(uploadNanos);
-        } else {
-            uploadQueue.recordLatency(uploadNanos);
-        }
-        if (!checkLimit(0)) {
+    synchronized boolean tryStartRequest(long cost) {
+        if (!hasCapacity()) {
             return false;
         }
-        lone = activeCount == 0 && uploads.isEmpty() && !expired;
+        window.recordArrival();
         activeCount++;
         activeCost += cost;
         return true;
     }
 
     /** A request that is not {@code complete} may have waited for a timeout, which says nothing about queues. */
-    synchronized void finishRequest(RequestPermit.Share share, long laneWaitNanos, boolean complete) {
+    synchronized void finishRequest(RequestPermit.Share share, boolean complete) {
         long nowNanos = getNanoTime();
         activeCount--;
         activeCost -= share.cost();
-        laneQueue.recordLatency(LANE_WAITS_PER_REQUEST * laneWaitNanos);
+        if (share.hasSlowUpload()) {
+            return;
+        }
         if (complete) {
             responseQueue.recordLatency(nowNanos - share.startNanos());
         }
-        window.addResponse(share, complete, lone, nowNanos);
+        window.addResponse(share, nowNanos);
         if (window.isFull()) {
-            closeWindow(nowNanos);
+            limit.update(window, sampleBottleneck(), nowNanos);
+            window = new ResponseWindow(nowNanos);
         }
     }
 
-    private synchronized boolean checkLimit(double uploadCost) {
-        if (activeCost + uploadCost >= costLimit) {
-            lastRefusalNanos = getNanoTime();
-            return false;
-        }
-        if (isOverloaded() && getNanoTime() - lastRefusalNanos > RECOVERY_NANOS) {
-            costLimit = Double.POSITIVE_INFINITY;
-        }
-        return activeCount < MAX_REQUEST_COUNT;
-    }
-
-    @GuardedBy("this")
-    private void closeWindow(long nowNanos) {
-        timeoutNanos = window.getTimeoutNanos();
-        double targetNanos = TARGET_DELAY_SHARE * timeoutNanos;
-        double overloadNanos = OVERLOAD_DELAY_SHARE * timeoutNanos;
-        double maxDelayNanos = 0;
-        boolean growing = false;
-        double growthWeight = 0;
-        for (QueueMonitor queue : Iterables.concat(
-                List.of(uploadQueue, laneQueue, storeQueue, responseQueue), partitionQueues.values())) {
-            Delay delay = queue.closeWindow(window, targetNanos, isOverloaded());
-            maxDelayNanos = Math.max(maxDelayNanos, delay.nanos());
-            growthWeight += delay.growthWeight();
-            // While every response is complete, a brief rise may be a random burst that will pass.
-            growing |= delay.nanos() > overloadNanos
-                    && delay.growthCount() >= OVERLOAD_GROWTH_COUNT
-                    && (window.hasIncompleteResponse() || delay.excessCount() >= 2 * OVERLOAD_GROWTH_COUNT);
-        }
-        // Successive faults of one partition can also make its few answers ever later.
-        growing &= growthWeight >= OVERLOAD_GROWTH_COUNT;
-        // Hedges hide a slow replica, whose late answers then say nothing about the requests.
-        if (window.getLatencyNanos() <= overloadNanos) {
-            growing = false;
-            maxDelayNanos = Math.min(maxDelayNanos, window.getLatencyNanos());
-        }
-        // Without arrivals a backlog is draining, although each of its responses is later than the previous one.
-        if ((growing && window.hasArrival()) || isOverloaded()) {
-            lastRefusalNanos = isOverloaded() ? lastRefusalNanos : nowNanos;
-            meanCost = window.getMeanCost();
-            costLimit = Math.max(meanCost, computeLimit(targetNanos - maxDelayNanos, maxDelayNanos > overloadNanos));
-        }
-        window = new ResponseWindow(nowNanos);
-    }
-
-    /** Returns the limit that changes the queueing delay by {@code errorNanos}. */
-    @GuardedBy("this")
-    private double computeLimit(double errorNanos, boolean farAboveTarget) {
-        double throughput = window.getThroughput();
-        if (farAboveTarget) {
-            // These requests started before the latest corrections, so the error is relative to what was in progress.
-            double estimate = throughput * (window.getLatencyNanos() + errorNanos);
-            return isOverloaded() ? costLimit + GAIN * Math.min(0, Math.max(0, estimate) - costLimit) : estimate;
-        }
-        return costLimit
-                + GAIN * throughput * errorNanos * Math.min(1, window.getLengthNanos() / window.getLatencyNanos());
+    private Sample sampleBottleneck() {
+        return Stream.concat(Stream.of(eventLoopQueue, storeQueue, responseQueue), partitionQueues.values().stream())
+                .map(QueueMonitor::takeSample)
+                .max(Comparator.comparingLong(Sample::minLatencyNanos))
+                .orElseThrow();
     }
 }

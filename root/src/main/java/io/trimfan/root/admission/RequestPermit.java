@@ -17,21 +17,34 @@ public final class RequestPermit implements Permit {
     /** A frame's user features and fixed work cost about as much as this many candidates. */
     private static final int FRAME_COST = 64;
 
-    record Share(long startNanos, long timeoutNanos, long cost, int partitionCount, Reservation memory) {}
+    /**
+     * A request in progress.
+     *
+     * @param startNanos when its body had arrived; the time before is the client's
+     * @param hasSlowUpload whether the upload took so much of the timeout that the outcome says nothing about the root
+     */
+    record Share(long startNanos, long timeoutNanos, boolean hasSlowUpload, long cost, int partitionCount, Reservation memory) {}
 
     private final AdmissionController controller;
     private final long admissionNanos;
     private final RowMemory rowMemory;
 
     @GuardedBy("this")
-    private @Nullable Share share;
+    private long bodyNanos;
 
     @GuardedBy("this")
-    private long maxLaneWaitNanos;
+    private boolean isReleasedByCaller;
+
+    @GuardedBy("this")
+    private boolean isComplete;
+
+    @GuardedBy("this")
+    private @Nullable Share share;
 
     RequestPermit(AdmissionController controller, RowMemory rowMemory) {
         this.controller = controller;
         admissionNanos = controller.getNanoTime();
+        bodyNanos = admissionNanos;
         this.rowMemory = rowMemory;
     }
 
@@ -40,27 +53,36 @@ public final class RequestPermit implements Permit {
         return admissionNanos;
     }
 
+    @Override
+    public synchronized void acceptBody() {
+        bodyNanos = controller.getNanoTime();
+        isReleasedByCaller = true;
+        if (!controller.hasCapacity()) {
+            throw createOverloadError();
+        }
+    }
+
     /** Takes the share of a decoded request, or throws {@link Code#RESOURCE_EXHAUSTED}. */
     public synchronized void start(ScoreQuery query, int partitionCount, Catalog catalog) {
         int candidateCount = query.candidateIds().length;
         // Both bytes and CPU time are about proportional to the number of scores.
         long cost = (long) (candidateCount + FRAME_COST) * Math.max(1, partitionCount);
-        long nowNanos = controller.getNanoTime();
-        long uploadNanos = nowNanos - admissionNanos;
         long timeoutNanos = query.timeout().toNanos();
-        controller.finishUpload(this);
         Reservation memory = rowMemory.reserveEstimate(catalog, candidateCount, partitionCount);
-        if (!controller.tryStartRequest(cost, uploadNanos, uploadNanos >= timeoutNanos)) {
+        if (!controller.tryStartRequest(cost)) {
             memory.close();
-            throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "the root is overloaded; retry later");
+            throw createOverloadError();
         }
-        // One stalled upload must not dominate the mean latency.
-        share = new Share(nowNanos - Math.min(uploadNanos, timeoutNanos), timeoutNanos, cost, partitionCount, memory);
+        share = new Share(bodyNanos, timeoutNanos, bodyNanos - admissionNanos > timeoutNanos / 2, cost, partitionCount, memory);
     }
 
-    /** Records how long one of the request's tasks waited for its lane after it was due. */
-    public synchronized void recordLaneWait(long waitNanos) {
-        maxLaneWaitNanos = Math.max(maxLaneWaitNanos, waitNanos);
+    /** Records how long the request waited for its event loop. After half of the timeout, newer requests had precedence. */
+    public synchronized void recordEventLoopWait(long waitNanos) {
+        if (waitNanos > requireNonNull(share).timeoutNanos / 2) {
+            controller.getEventLoopQueue().recordExpiry(waitNanos);
+        } else {
+            controller.getEventLoopQueue().recordLatency(waitNanos);
+        }
     }
 
     /** Counts the fetched rows, or throws {@link Code#RESOURCE_EXHAUSTED} or {@link Code#TOO_LARGE}. */
@@ -68,19 +90,24 @@ public final class RequestPermit implements Permit {
         rowMemory.reserveRows(requireNonNull(share).memory, user, candidates, share.partitionCount);
     }
 
-    /** Returns the share. {@code complete} tells that the store and every partition answered in time. */
-    public synchronized void release(boolean complete) {
-        if (share != null) {
-            share.memory.close();
-            controller.finishRequest(share, maxLaneWaitNanos, complete);
-            share = null;
-        } else {
-            controller.finishUpload(this);
+    /** Ends the engine's use of the permit. {@code complete} tells that the store and every partition answered in time. */
+    public synchronized void finishScoring(boolean complete) {
+        isComplete = complete;
+        if (!isReleasedByCaller) {
+            release();
         }
     }
 
     @Override
-    public void release() {
-        release(false);
+    public synchronized void release() {
+        if (share != null) {
+            share.memory.close();
+            controller.finishRequest(share, isComplete);
+            share = null;
+        }
+    }
+
+    private static TrimfanException createOverloadError() {
+        return new TrimfanException(Code.RESOURCE_EXHAUSTED, "the root is overloaded; retry later");
     }
 }

@@ -8,7 +8,7 @@ final class ResponseWindow {
     private static final int MIN_RESPONSE_COUNT = 4;
 
     /** A caller with an unattainable deadline must not lower the limit for everyone else. */
-    private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
+    private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
 
     private final long startNanos;
     private long lengthNanos;
@@ -16,23 +16,18 @@ final class ResponseWindow {
     private double costSum;
     private double weightedLatencySum;
     private double logTimeoutSum;
-    private boolean hasIncompleteResponse;
-    private boolean hasLoneRequest;
     private boolean hasArrival;
 
     ResponseWindow(long startNanos) {
         this.startNanos = startNanos;
     }
 
-    /** {@code lone} tells that the request overlapped with no other. */
-    void addResponse(RequestPermit.Share share, boolean complete, boolean lone, long nowNanos) {
+    void addResponse(RequestPermit.Share share, long nowNanos) {
         lengthNanos = nowNanos - startNanos;
         responseCount++;
         costSum += (double) share.cost();
         weightedLatencySum += (double) share.cost() * (nowNanos - share.startNanos());
         logTimeoutSum += Math.log((double) Math.max(share.timeoutNanos(), MIN_TIMEOUT_NANOS));
-        hasIncompleteResponse |= !complete;
-        hasLoneRequest |= lone;
     }
 
     void recordArrival() {
@@ -51,16 +46,9 @@ final class ResponseWindow {
         return lengthNanos;
     }
 
-    int getResponseCount() {
-        return responseCount;
-    }
-
-    boolean hasIncompleteResponse() {
-        return hasIncompleteResponse;
-    }
-
-    boolean hasLoneRequest() {
-        return hasLoneRequest;
+    /** Whether responses take so long that a longer queue would make them fail. */
+    boolean isNearTimeout() {
+        return getLatencyNanos() > getTimeoutNanos() / 2;
     }
 
     double getMeanCost() {

@@ -124,7 +124,6 @@ public final class ScoringEngine implements ScoringService {
             if (failure instanceof TrimfanException error && error.getCode() == Code.RESOURCE_EXHAUSTED) {
                 context.metrics().recordRefusal();
             }
-            permit.release();
             lane.load().removeRequest();
         });
     }

@@ -64,7 +64,7 @@ final class ScoringRequest implements FanOut.Listener {
 
     private void start(long submitNanos) {
         context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
-        permit.recordLaneWait(getNanoTime() - submitNanos);
+        permit.recordEventLoopWait(getNanoTime() - submitNanos);
         requestId = lane.random().nextLong();
         fetchNanos = getNanoTime();
         fetchSnapshot();
@@ -85,7 +85,9 @@ final class ScoringRequest implements FanOut.Listener {
         RowLookup candidates =
                 context.rowCache().lookUpRows(Scope.CANDIDATE, query.candidateIds(), groups, demand, startNanos);
         CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
-        var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
+        if (!fetch.isDone()) {
+            var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
+        }
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
         long maxWaitNanos = (responseDueNanos - startNanos) * 2 / 3;
         lane.runWhenDone(
@@ -95,7 +97,6 @@ final class ScoringRequest implements FanOut.Listener {
                 () -> runStep(() -> {
                     long elapsedNanos = getNanoTime() - startNanos;
                     context.metrics().recordStage(Stage.FETCH, elapsedNanos);
-                    permit.recordLaneWait(elapsedNanos - maxWaitNanos);
                     FetchedRows userRows = user.collectRows();
                     FetchedRows candidateRows = candidates.collectRows();
                     fetchFailed |= !userRows.failedIndexes().isEmpty()
@@ -130,13 +131,14 @@ final class ScoringRequest implements FanOut.Listener {
     @Override
     public void onResult(ScoreResult scoreResult) {
         long latencyNanos = getNanoTime() - permit.getAdmissionNanos();
-        permit.release(!fetchFailed && scoreResult.missingPartitions().isEmpty());
+        permit.finishScoring(!fetchFailed && scoreResult.missingPartitions().isEmpty());
         context.metrics().recordResponse(scoreResult, latencyNanos, latencyNanos > timeoutNanos);
         result.complete(scoreResult);
     }
 
     @Override
     public void onError(RuntimeException error) {
+        permit.finishScoring(false);
         result.completeExceptionally(error);
     }
 

@@ -4,6 +4,14 @@ package io.trimfan.root.scoring;
 public interface Permit {
     long getAdmissionNanos();
 
+    /**
+     * Marks the end of the upload. The request then counts as in progress until the caller releases the permit, so that the
+     * wait to encode its response counts too.
+     *
+     * @throws io.trimfan.core.TrimfanException if the root has reached its limit during the upload
+     */
+    default void acceptBody() {}
+
     /** Returns the share. Idempotent, so every path that abandons a request may call it. */
     void release();
 }

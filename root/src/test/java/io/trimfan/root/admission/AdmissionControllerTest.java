@@ -116,7 +116,7 @@ class AdmissionControllerTest {
             if (permit != null) {
                 boolean timely = nowNanos - permit.getAdmissionNanos() < TIMEOUT_NANOS;
                 permit.start(QUERY, 40, Catalog.EMPTY);
-                permit.release(timely);
+                permit.finishScoring(timely);
                 timelyCount += timely && millis >= 1000 ? 1 : 0;
             }
         }
@@ -198,7 +198,7 @@ class AdmissionControllerTest {
                 long latencyNanos = nowNanos - permit.getAdmissionNanos();
                 if (latencyNanos < TIMEOUT_NANOS) {
                     partition.recordLatency(latencyNanos);
-                    permit.release(true);
+                    permit.finishScoring(true);
                     // The last quarter of the timeout is needed for the slower partitions.
                     timelyCount += latencyNanos < TIMEOUT_NANOS * 3 / 4 ? 1 : 0;
                     break;
