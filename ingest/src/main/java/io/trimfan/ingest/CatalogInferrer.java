@@ -11,6 +11,7 @@ import io.trimfan.ingest.file.ColumnResolver;
 import io.trimfan.ingest.file.FeatureFileReader;
 import io.trimfan.ingest.file.FeatureFileReader.Chunk;
 import io.trimfan.ingest.file.FeatureFiles;
+import io.trimfan.ingest.file.InputFile;
 import io.trimfan.ingest.file.ReadOptions;
 import io.trimfan.ingest.file.RowError;
 import io.trimfan.ingest.file.RowSink;
@@ -35,8 +36,8 @@ public final class CatalogInferrer {
     public static Draft inferFeatures(List<Path> paths, ReadOptions options, Scope scope, String group)
             throws IOException {
         Profiler profiler = new Profiler(options);
-        for (Path file : FeatureFiles.listFiles(paths)) {
-            profiler.profileFile(file);
+        for (InputFile file : FeatureFiles.listFiles(paths)) {
+            profiler.profileFile(file.path());
         }
         if (profiler.rowCount == 0) {
             throw invalidArgument("there are no rows in %s", paths);

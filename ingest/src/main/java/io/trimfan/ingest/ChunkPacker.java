@@ -15,6 +15,7 @@ import io.trimfan.ingest.file.RowError;
 import io.trimfan.ingest.file.RowSink;
 import io.trimfan.store.EntityWrite;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Packs the rows of one chunk into store writes. */
@@ -27,6 +28,7 @@ final class ChunkPacker implements RowSink {
     /** What a decoder substitutes for malformed input. */
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
+    private final LoadSchema schema;
     private final List<String> slotNames;
     private final List<GroupWriter> writers;
     private final GroupWriter[] writerBySlot;
@@ -34,10 +36,12 @@ final class ChunkPacker implements RowSink {
     private final int[] lastRowNumberBySlot;
     private final List<EntityWrite> writes = new ArrayList<>();
     private final List<InvalidRow> invalidRows = new ArrayList<>();
+    private final List<String> skippedKeys = new ArrayList<>();
     private int rowNumber = 1;
     private long entityId;
 
     private ChunkPacker(LoadSchema schema) {
+        this.schema = schema;
         slotNames = schema.getSlotNames();
         writers = schema.getLayouts().stream().map(GroupWriter::new).toList();
         writerBySlot = new GroupWriter[slotNames.size()];
@@ -158,9 +162,40 @@ final class ChunkPacker implements RowSink {
     }
 
     @Override
+    public void skipKey(String name) {
+        skippedKeys.add(name);
+    }
+
+    /** Refuses a row that is evidently meant for another group, because it would set a whole group to null. */
+    private void checkGroupsNamed() {
+        int startSlot = ID_SLOT + 1;
+        for (GroupWriter writer : writers) {
+            int endSlot = startSlot + writer.getLayout().getFeatures().size();
+            if (Arrays.stream(lastRowNumberBySlot, startSlot, endSlot).noneMatch(number -> number == rowNumber)) {
+                for (String key : skippedKeys) {
+                    Feature feature = schema.findFeature(key);
+                    if (feature != null) {
+                        throw invalidArgument(
+                                "the row has '%s' of group '%s', but no feature of group '%s', which it would set to null;"
+                                        + " correct --group, or give one of that group's features an explicit null",
+                                key,
+                                feature.group(),
+                                writer.getLayout().getGroup().name());
+                    }
+                }
+            }
+            startSlot = endSlot;
+        }
+    }
+
+    @Override
     public void finishRow() {
         if (lastRowNumberBySlot[ID_SLOT] != rowNumber) {
             throw invalidArgument("the row has no '%s'", slotNames.get(ID_SLOT));
+        }
+        if (!skippedKeys.isEmpty()) {
+            checkGroupsNamed();
+            skippedKeys.clear();
         }
         List<PackedGroup> groups = new ArrayList<>(writers.size());
         for (GroupWriter writer : writers) {
@@ -173,6 +208,7 @@ final class ChunkPacker implements RowSink {
     @Override
     public void rejectRow(RowError error) {
         writers.forEach(GroupWriter::reset);
+        skippedKeys.clear();
         invalidRows.add(new InvalidRow(writes.size(), error));
         rowNumber++;
     }

@@ -4,6 +4,14 @@ import io.trimfan.ingest.file.RowError;
 
 /** Observes a load, on the thread that runs it. */
 public interface LoadListener {
+    LoadListener NONE = new LoadListener() {
+        @Override
+        public void reportSkippedRow(RowError error) {}
+
+        @Override
+        public void reportProgress(double fraction, long validRowCount) {}
+    };
+
     /** Reports an invalid row after which the load continues. */
     void reportSkippedRow(RowError error);
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups that a load writes, and the columns that supply them. Slot 0 is the entity ID; the features follow in
@@ -60,6 +61,13 @@ final class LoadSchema implements ColumnResolver {
         return slotNames;
     }
 
+    /** Returns the feature of the load's scope that a key names, in any group. */
+    @Nullable
+    Feature findFeature(String key) {
+        Feature feature = catalog.findFeature(resolveName(key));
+        return feature != null && feature.scope() == options.scope() ? feature : null;
+    }
+
     /** Returns the first few names of columns that were not read. */
     List<String> getIgnoredColumns() {
         return ignoredColumns.stream().sorted().toList();
@@ -102,9 +110,8 @@ final class LoadSchema implements ColumnResolver {
             return slot;
         }
         String resolvedName = resolveName(name);
-        Feature feature = catalog.findFeature(resolvedName);
-        boolean isKnown =
-                slotsByName.containsKey(resolvedName) || (feature != null && feature.scope() == options.scope());
+        Feature feature = findFeature(name);
+        boolean isKnown = slotsByName.containsKey(resolvedName) || feature != null;
         if (!isKnown && !options.ignoreUnknownKeys()) {
             throw invalidArgument(
                     "key '%.300s' is not a %s feature in the catalog; --ignore-unknown-keys skips it",

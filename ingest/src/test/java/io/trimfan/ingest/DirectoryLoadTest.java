@@ -51,6 +51,35 @@ class DirectoryLoadTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "day=8/6262be22a2ad4fe4-0.jsonl, day=8/da15bd0c33c74fe1-0.jsonl",
+        "part-00000-7f3a-c000, part-00001-1b9e-c000",
+        "region=eu/part-0, region=us/part-1",
+        "new, old"
+    })
+    void filesWithoutOrderMustAgree(String firstName, String secondName) throws IOException {
+        Path first = load.writeText("table/" + firstName, "id,age,ctr_7d,tags\n2,7,,\n1,2,,");
+        Path second = load.writeText("table/" + secondName, ROW);
+        assertThat(load.loadFile(table).error()).contains("id 1 has different values", firstName, secondName);
+        assertThat(load.fetchValues(2)).isNull();
+
+        assertThat(load.loadFiles(List.of(second, first), load.store).error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 2));
+
+        load.writeText("table/" + secondName, ROW + "\n{\"id\":1,\"age\":2}");
+        assertThat(load.loadFile(table).writtenRowCount()).isEqualTo(4);
+    }
+
+    @Test
+    void laterPartitionSupersedesConflictingRows() throws IOException {
+        load.writeText("table/day=8/a", ROW);
+        load.writeText("table/day=8/b", "{\"id\":1,\"age\":2}");
+        load.writeText("table/day=9/c", "{\"id\":1,\"age\":3}");
+        assertThat(load.loadFile(table).error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 3));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"parquet", "csv"})
     void partitionDirectoriesSupplyFeatures(String format) throws Exception {
         load.features = List.of(AGE, CTR);

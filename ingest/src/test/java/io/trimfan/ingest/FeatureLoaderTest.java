@@ -102,4 +102,23 @@ class FeatureLoaderTest {
         assertThat(load.fetchValues(1))
                 .isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 1), "ctr_7d", FeatureValue.ofDoubles(CTR, 0.5)));
     }
+
+    @Test
+    void rowOfAnotherGroupDoesNotSetTheSelectedGroupToNull() throws IOException {
+        load.features = List.of(AGE, CTR.withGroup("engagement"));
+        load.groupNames = List.of("engagement");
+        assertThat(load.loadText("{\"id\":1,\"age\":3,\"ctr_7d\":0.25}").error())
+                .isNull();
+
+        for (boolean ignoreUnknownKeys : List.of(false, true)) {
+            load.ignoreUnknownKeys = ignoreUnknownKeys;
+            assertThat(load.loadText("{\"id\":1,\"Age\":3}").error())
+                    .contains("'Age' of group 'default'", "'engagement'");
+        }
+        assertThat(load.fetchValues(1)).isEqualTo(Map.of("ctr_7d", FeatureValue.ofDoubles(CTR, 0.25)));
+
+        assertThat(load.loadText("{\"id\":1,\"age\":3,\"ctr_7d\":null}").error())
+                .isNull();
+        assertThat(load.fetchValues(1)).isEqualTo(Map.of("ctr_7d", FeatureValue.NULL));
+    }
 }

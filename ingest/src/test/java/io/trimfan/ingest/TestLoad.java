@@ -77,8 +77,12 @@ final class TestLoad implements LoadListener, AutoCloseable {
     }
 
     LoadSummary loadFile(Path file, FeatureStore target) throws IOException {
+        return loadFiles(List.of(file), target);
+    }
+
+    LoadSummary loadFiles(List<Path> files, FeatureStore target) throws IOException {
         LoadOptions options = new LoadOptions(CANDIDATE, groupNames, readOptions, ignoreUnknownKeys, maxErrorCount);
-        return FeatureLoader.loadFiles(List.of(file), Catalog.of(features).merge(addedGroups), options, target, this);
+        return FeatureLoader.loadFiles(files, Catalog.of(features).merge(addedGroups), options, target, this);
     }
 
     Map<String, FeatureValue> fetchValues(long id) {

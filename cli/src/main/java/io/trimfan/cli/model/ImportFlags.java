@@ -1,6 +1,7 @@
 package io.trimfan.cli.model;
 
 import io.trimfan.core.deployment.ImportOptions;
+import io.trimfan.core.deployment.ImportOptions.StoredCategories;
 import io.trimfan.core.deployment.ImportOptions.Trees;
 import io.trimfan.core.deployment.ImportOptions.Zeros;
 import java.util.List;
@@ -29,7 +30,19 @@ final class ImportFlags {
                     + " list does not affect scores, or for none.")
     private @Nullable List<String> categoryColumns;
 
+    @Option(
+            names = "--stored-categories",
+            paramLabel = "codes|values",
+            description =
+                    "Whether numeric features hold category codes, or the categories themselves, such as 10 for '10'.")
+    private @Nullable StoredCategories storedCategories;
+
+    @Option(
+            names = "--intact-categories",
+            description = "XGBoost: confirm that the file's non-ASCII categories are those of training.")
+    private boolean intactCategories;
+
     ImportOptions toOptions() {
-        return new ImportOptions(trees, zeros, categoryColumns);
+        return new ImportOptions(trees, zeros, categoryColumns, storedCategories, intactCategories ? true : null);
     }
 }

@@ -19,7 +19,7 @@ final class RollbackCommand implements Runnable {
     @Option(
             names = "--to",
             paramLabel = "V",
-            description = "The version to return to. Required if no canary is running.")
+            description = "A version that was stable before. Required if no canary is running.")
     private @Nullable String targetVersion;
 
     @Mixin

@@ -131,6 +131,17 @@ public record Deployment(
                     version,
                     model);
         }
+        if (!hasBeenStable(version)) {
+            // A rollback skips the checks of a new version, so that it works during an incident.
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "the history of model '%s' does not show version '%s' as stable, so it is not a rollback target;"
+                            + " choose one of %s, or introduce it with 'rollout start' or 'model deploy'",
+                    model,
+                    version,
+                    Stream.concat(Stream.of(stableVersion), previousVersions.stream())
+                            .toList());
+        }
         List<String> olderVersions =
                 previousVersions.subList(previousVersions.indexOf(version) + 1, previousVersions.size());
         return recordChange(Action.ROLLBACK, request, version, null, olderVersions);
@@ -153,6 +164,12 @@ public record Deployment(
 
     public Deployment withEpoch(long epoch) {
         return new Deployment(model, revision.withEpoch(epoch), stableVersion, canary, previousVersions, history);
+    }
+
+    private boolean hasBeenStable(String version) {
+        return version.equals(stableVersion)
+                || previousVersions.contains(version)
+                || history.stream().anyMatch(entry -> entry.stableVersion().equals(version));
     }
 
     private void checkNoCanary() {

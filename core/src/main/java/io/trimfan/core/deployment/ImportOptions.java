@@ -15,13 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param zeros what 0 means to an XGBoost model; by default {@link Zeros#VALUE}
  * @param categoryColumns the column of each of a LightGBM model's category lists, or {@link #NO_COLUMN} for a list that
  *     does not affect scores; by default the first columns that fit
+ * @param storedCategories what a numeric feature holds if the file lists its categories as strings of numbers, or not at
+ *     all; by default {@link StoredCategories#CODES}
+ * @param intactCategories true if an XGBoost model's lists of non-ASCII strings are known to be intact
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ImportOptions(
         @Nullable Trees trees,
         @Nullable Zeros zeros,
-        @Nullable List<String> categoryColumns) {
-    public static final ImportOptions DEFAULT = new ImportOptions(null, null, null);
+        @Nullable List<String> categoryColumns,
+        @Nullable StoredCategories storedCategories,
+        @Nullable Boolean intactCategories) {
+    public static final ImportOptions DEFAULT = new ImportOptions(null, null, null, null, null);
+    public static final ImportOptions INTACT_CATEGORIES = new ImportOptions(null, null, null, null, true);
     public static final String NO_COLUMN = "-";
 
     /** {@code BEST} ends at {@code best_iteration}, if the file has one. */
@@ -48,16 +54,32 @@ public record ImportOptions(
         }
     }
 
+    /** {@code CODES} are the numbers that the trees test. {@code VALUES} are the categories, such as 10 for "10". */
+    public enum StoredCategories {
+        CODES,
+        VALUES;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public static ImportOptions of(StoredCategories storedCategories) {
+        return new ImportOptions(null, null, null, storedCategories, null);
+    }
+
     public static ImportOptions of(Trees trees) {
-        return new ImportOptions(trees, null, null);
+        return new ImportOptions(trees, null, null, null, null);
     }
 
     public static ImportOptions of(Zeros zeros) {
-        return new ImportOptions(null, zeros, null);
+        return new ImportOptions(null, zeros, null, null, null);
     }
 
     public static ImportOptions ofCategoryColumns(List<String> columnNames) {
-        return new ImportOptions(null, null, List.copyOf(columnNames));
+        return new ImportOptions(null, null, List.copyOf(columnNames), null, null);
     }
 
     /** Returns these options, with each null component taken from {@code other}. */
@@ -65,7 +87,9 @@ public record ImportOptions(
         return new ImportOptions(
                 trees != null ? trees : other.trees,
                 zeros != null ? zeros : other.zeros,
-                categoryColumns != null ? categoryColumns : other.categoryColumns);
+                categoryColumns != null ? categoryColumns : other.categoryColumns,
+                storedCategories != null ? storedCategories : other.storedCategories,
+                intactCategories != null ? intactCategories : other.intactCategories);
     }
 
     /** Returns the command-line flags that select these options. */
@@ -80,6 +104,12 @@ public record ImportOptions(
         }
         if (categoryColumns != null) {
             flags.add("--category-columns=" + String.join(",", categoryColumns));
+        }
+        if (storedCategories != null) {
+            flags.add("--stored-categories=" + storedCategories);
+        }
+        if (intactCategories != null) {
+            flags.add("--intact-categories");
         }
         return String.join(" ", flags);
     }

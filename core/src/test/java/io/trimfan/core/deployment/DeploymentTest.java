@@ -50,6 +50,17 @@ class DeploymentTest {
     }
 
     @Test
+    void rollbackRequiresVersionThatHasBeenStable() {
+        assertThatThrownBy(() -> STABLE.rollBack("3", REQUEST)).hasMessageContainingAll("'3'", "not a rollback target");
+        Deployment afterRejectedCanary = WITH_CANARY.rollBack(null, REQUEST);
+        assertThatThrownBy(() -> afterRejectedCanary.rollBack("2", REQUEST))
+                .hasMessageContaining("not a rollback target");
+
+        Deployment afterRollback = STABLE.deployVersion("2", REQUEST).rollBack("1", REQUEST);
+        assertThat(afterRollback.rollBack("2", REQUEST).stableVersion()).isEqualTo("2");
+    }
+
+    @Test
     void runningCanaryBlocksOtherVersions() {
         assertThatThrownBy(() -> WITH_CANARY.deployVersion("3", REQUEST)).hasMessageContaining("canary of version '2'");
         assertThatThrownBy(() -> WITH_CANARY.startCanary(new Canary("3", 10, List.of("b")), REQUEST))

@@ -26,9 +26,10 @@ public final class FeatureFiles {
      * Replaces each directory by the files below it, in {@link PathOrder}. Names that start with a dot or an underscore
      * are skipped unless they are partitions, as in Spark.
      */
-    public static List<Path> listFiles(List<Path> paths) throws IOException {
-        List<Path> files = new ArrayList<>();
-        for (Path path : paths) {
+    public static List<InputFile> listFiles(List<Path> paths) throws IOException {
+        List<InputFile> files = new ArrayList<>();
+        for (int index = 0; index < paths.size(); index++) {
+            Path path = paths.get(index);
             try (Stream<Path> entries = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
                 List<Path> found = entries.filter(
                                 entry -> !Files.isDirectory(entry) && !isHidden(path.relativize(entry)))
@@ -36,12 +37,14 @@ public final class FeatureFiles {
                 if (found.isEmpty()) {
                     throw invalidArgument("directory %s contains no feature files", path);
                 }
-                files.addAll(PathOrder.sortPaths(found));
+                for (Path file : PathOrder.sortPaths(found)) {
+                    files.add(new InputFile(file, index));
+                }
             }
         }
         TableFormats tableFormats = new TableFormats();
-        for (Path file : files) {
-            tableFormats.checkOutsideTable(file);
+        for (InputFile file : files) {
+            tableFormats.checkOutsideTable(file.path());
         }
         return files;
     }

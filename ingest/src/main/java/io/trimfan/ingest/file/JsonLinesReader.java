@@ -102,6 +102,7 @@ final class JsonLinesReader implements FeatureFileReader {
             int slot = resolver.resolveKey(key);
             parser.nextToken();
             if (slot == ColumnResolver.IGNORED) {
+                sink.skipKey(key);
                 parser.skipChildren();
             } else {
                 decodeValue(parser, slot, sink);

@@ -154,6 +154,11 @@ final class PartitionColumns implements ColumnResolver {
             sink.setTexts(markAssigned(slot), texts);
         }
 
+        @Override
+        public void skipKey(String name) {
+            sink.skipKey(name);
+        }
+
         private int markAssigned(int slot) {
             assignedSlots.set(slot);
             return slot;

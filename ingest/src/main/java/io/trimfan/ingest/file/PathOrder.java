@@ -45,6 +45,36 @@ final class PathOrder {
 
     private PathOrder() {}
 
+    /**
+     * Whether the order of two paths says which is newer: the first names that differ do so only in their numbers, or one
+     * is a null partition. Random names, as pandas and Spark give to appended files, also differ in letters.
+     */
+    static boolean isOrderSignificant(Path first, Path second) {
+        for (int index = 0; index < Math.min(first.getNameCount(), second.getNameCount()); index++) {
+            String firstName = first.getName(index).toString();
+            String secondName = second.getName(index).toString();
+            if (!firstName.equals(secondName)) {
+                return maskNumbers(firstName).equals(maskNumbers(secondName))
+                        || isNullPartition(firstName)
+                        || isNullPartition(secondName);
+            }
+        }
+        return true;
+    }
+
+    private static String maskNumbers(String name) {
+        PartitionValue partition = PartitionValue.parse(name);
+        boolean isNumber = partition != null && partition.text() != null && Doubles.tryParse(partition.text()) != null;
+        return isNumber
+                ? name.substring(0, name.indexOf('=')) + "=0"
+                : DIGITS.matcher(name).replaceAll("0");
+    }
+
+    private static boolean isNullPartition(String name) {
+        PartitionValue partition = PartitionValue.parse(name);
+        return partition != null && partition.text() == null;
+    }
+
     static List<Path> sortPaths(List<Path> paths) {
         Comparator<Iterable<NameKey>> keyOrder = Comparators.lexicographical(NameKey.ORDER);
         return paths.stream()

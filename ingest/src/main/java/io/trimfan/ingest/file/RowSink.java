@@ -31,6 +31,9 @@ public interface RowSink {
 
     void setTexts(int slot, String[] texts);
 
+    /** Reports a key of a JSON line whose value is not read. */
+    default void skipKey(String name) {}
+
     void finishRow();
 
     /** Discards the values of the current row. */

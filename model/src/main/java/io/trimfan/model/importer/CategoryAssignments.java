@@ -31,6 +31,7 @@ final class CategoryAssignments {
 
     private enum ListKind {
         STRINGS,
+        NUMBER_TEXTS,
         CODES,
         BOOLEANS,
         NUMBERS
@@ -126,7 +127,9 @@ final class CategoryAssignments {
         if (!column.fitsList(lists.get(listIndex)) || (boolColumns.get(column.index()) && kind == ListKind.NUMBERS)) {
             return false;
         }
-        return stringColumns.get(column.index()) ? kind == ListKind.STRINGS : isPlausible.test(listIndex, column);
+        return stringColumns.get(column.index())
+                ? kind == ListKind.STRINGS || kind == ListKind.NUMBER_TEXTS
+                : isPlausible.test(listIndex, column);
     }
 
     private boolean affectsScores(int listIndex, int column) {
@@ -134,13 +137,13 @@ final class CategoryAssignments {
                 && switch (listKinds.get(listIndex)) {
                     case STRINGS -> stringColumns.get(column);
                     case CODES -> false;
-                    case BOOLEANS, NUMBERS -> true;
+                    case NUMBER_TEXTS, BOOLEANS, NUMBERS -> true;
                 };
     }
 
     private static ListKind classifyList(List<JsonNode> categories) {
         if (CategoryLists.hasStrings(categories)) {
-            return ListKind.STRINGS;
+            return CategoryLists.hasNumberTexts(categories) ? ListKind.NUMBER_TEXTS : ListKind.STRINGS;
         }
         if (!CategoryLists.requiresEncoding(categories)) {
             return ListKind.CODES;

@@ -4,22 +4,34 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.deployment.ImportOptions;
+import io.trimfan.core.deployment.ImportOptions.StoredCategories;
 import io.trimfan.model.tree.InputEncoding;
+import java.math.BigDecimal;
 import java.nio.charset.CharsetEncoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Interprets the category list of a data frame column. Both libraries train on codes, which are indexes into that
  * list, and apply the list again when they predict from a data frame.
  *
- * <p>A feature holds the category, as the data frame did. Only a numeric feature with string categories holds the code.
+ * <p>A feature holds the category, as the data frame did. A numeric feature with string categories holds the code,
+ * unless the strings are numbers. Then it could hold either, and {@link StoredCategories} decides.
  */
 final class CategoryLists {
+    private static final Pattern NUMBER = Pattern.compile("[-+]?\\d{1,30}(\\.\\d{1,30})?");
+
     private CategoryLists() {}
 
     static boolean hasStrings(List<JsonNode> categories) {
@@ -30,6 +42,44 @@ final class CategoryLists {
         return categories.stream().map(JsonNode::asText).toList();
     }
 
+    /** Whether a string is a number other than its code, so that a stored number has two readings. */
+    static boolean hasNumberTexts(List<JsonNode> categories) {
+        return IntStream.range(0, categories.size()).anyMatch(code -> {
+            BigDecimal number = parseNumberText(categories.get(code));
+            return number != null && number.compareTo(BigDecimal.valueOf(code)) != 0;
+        });
+    }
+
+    private static @Nullable BigDecimal parseNumberText(JsonNode category) {
+        String text = category.isTextual() ? category.textValue().strip() : "";
+        return NUMBER.matcher(text).matches() ? new BigDecimal(text) : null;
+    }
+
+    /** Returns the ambiguity of a column that the trees read, if its feature is numeric and its list has number texts. */
+    static Optional<Ambiguity> findNumberTextAmbiguity(String columnName, List<JsonNode> categories, Catalog catalog) {
+        if (!hasNumberTexts(categories) || isStringColumn(columnName, catalog)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Ambiguity(
+                ("feature '%.300s' is numeric and its categories are the strings %.100s, so a stored number could be a"
+                                + " category or an index into that list")
+                        .formatted(columnName, categories),
+                List.of(ImportOptions.of(StoredCategories.VALUES), ImportOptions.of(StoredCategories.CODES))));
+    }
+
+    static boolean isStringColumn(String columnName, Catalog catalog) {
+        Feature feature = catalog.findFeature(columnName);
+        return feature != null && feature.isString();
+    }
+
+    /** Returns the encoding of a numeric feature, or null if the feature holds the codes. */
+    static @Nullable InputEncoding findNumericEncoding(
+            String columnName, List<JsonNode> categories, ImportOptions options, boolean isZeroMissing) {
+        boolean holdsCategories = requiresEncoding(categories)
+                || (options.storedCategories() == StoredCategories.VALUES && hasNumberTexts(categories));
+        return holdsCategories ? createEncoding(columnName, categories, isZeroMissing) : null;
+    }
+
     /** Whether a feature's values differ from the codes that the trees test. */
     static boolean requiresEncoding(List<JsonNode> categories) {
         return !hasStrings(categories)
@@ -37,13 +87,18 @@ final class CategoryLists {
                         .anyMatch(code -> categories.get(code).asDouble() != code);
     }
 
-    static InputEncoding.CategoryCodes createEncoding(
+    private static InputEncoding.CategoryCodes createEncoding(
             String columnName, List<JsonNode> categories, boolean isZeroMissing) {
         Map<Long, Integer> codeByCategory = new LinkedHashMap<>();
-        for (JsonNode category : categories) {
+        for (int code = 0; code < categories.size(); code++) {
+            BigDecimal number = parseNumberText(categories.get(code));
+            JsonNode category = number == null ? categories.get(code) : DecimalNode.valueOf(number);
+            if (category.isTextual()) {
+                continue; // No number selects a category such as "other".
+            }
             boolean isInteger =
                     category.isBoolean() || (category.canConvertToExactIntegral() && category.canConvertToLong());
-            if (!isInteger || codeByCategory.put(category.asLong(), codeByCategory.size()) != null) {
+            if (!isInteger || codeByCategory.put(category.asLong(), code) != null) {
                 throw invalidArgument(
                         "feature '%.300s' has category %.100s, expected distinct int64 or string categories",
                         columnName, category);

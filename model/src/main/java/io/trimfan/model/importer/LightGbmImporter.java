@@ -1,6 +1,7 @@
 package io.trimfan.model.importer;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
@@ -14,6 +15,7 @@ import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.InputEncoding.Numeric;
 import io.trimfan.model.tree.Precision;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,16 +45,39 @@ final class LightGbmImporter {
         header = document.readHeader();
         columnNames = header.getStrings("feature_names");
         pandasCategories = new PandasCategories(document.readPandasCategories(), header);
-        categoriesByColumn = Suppliers.memoize(() -> options.categoryColumns() == null
-                ? pandasCategories.assignColumns()
-                : pandasCategories.assignColumns(options.categoryColumns()));
+        categoriesByColumn = Suppliers.memoize(() -> assignColumns(options));
     }
 
     List<Ambiguity> listAmbiguities(Catalog catalog) {
-        if (options.categoryColumns() != null) {
-            return List.of();
-        }
         Set<Integer> readColumns = findReadColumns();
+        List<Ambiguity> ambiguities = new ArrayList<>();
+        if (options.categoryColumns() == null) {
+            ambiguities.addAll(listColumnAmbiguities(catalog, readColumns));
+        }
+        if (options.storedCategories() == null) {
+            List<ImportOptions> assignments = ambiguities.isEmpty()
+                    ? List.of(options)
+                    : ambiguities.getFirst().alternatives();
+            assignments.stream()
+                    .flatMap(assignment -> assignColumns(assignment).entrySet().stream())
+                    .filter(list -> readColumns.contains(list.getKey()))
+                    .flatMap(list ->
+                            CategoryLists.findNumberTextAmbiguity(
+                                    columnNames.get(list.getKey()), list.getValue(), catalog)
+                                    .stream())
+                    .findFirst()
+                    .ifPresent(ambiguities::add);
+        }
+        return ambiguities;
+    }
+
+    private Map<Integer, List<JsonNode>> assignColumns(ImportOptions assignment) {
+        return assignment.categoryColumns() == null
+                ? pandasCategories.assignColumns()
+                : pandasCategories.assignColumns(assignment.categoryColumns());
+    }
+
+    private List<Ambiguity> listColumnAmbiguities(Catalog catalog, Set<Integer> readColumns) {
         if (!document.hasPandasCategories()) {
             return checkListsNotLost(readColumns);
         }
@@ -175,11 +200,10 @@ final class LightGbmImporter {
     }
 
     private InputEncoding createEncoding(InputKey key, String name) {
-        List<JsonNode> categories = categoriesByColumn.get().get(key.column());
-        if (categories == null || !CategoryLists.requiresEncoding(categories)) {
-            return key.encoding();
-        }
-        return CategoryLists.createEncoding(name, categories, key.encoding() == Numeric.ZERO_AS_MISSING);
+        List<JsonNode> categories = categoriesByColumn.get().getOrDefault(key.column(), List.of());
+        return requireNonNullElse(
+                CategoryLists.findNumericEncoding(name, categories, options, key.encoding() == Numeric.ZERO_AS_MISSING),
+                key.encoding());
     }
 
     private InputEncoding createStringEncoding(InputKey key, String name) {

@@ -78,8 +78,13 @@ public final class ModelImporter {
     private static ModelFormat detectFormat(byte[] artifact, ImportOptions options) {
         checkArtifactSize(artifact.length);
         ModelFormat format = ModelFormat.detectFormat(artifact);
-        if (!format.isXgboost() && (options.trees() != null || options.zeros() != null)) {
-            throw invalidArgument("--trees and --zeros apply to XGBoost, but the model has format %s", format);
+        if (!format.isXgboost()
+                && (options.trees() != null || options.zeros() != null || options.intactCategories() != null)) {
+            throw invalidArgument(
+                    "--trees, --zeros and --intact-categories apply to XGBoost, but the model has format %s", format);
+        }
+        if (format == ModelFormat.LINEAR && options.storedCategories() != null) {
+            throw invalidArgument("--stored-categories applies to tree models, but the model has format %s", format);
         }
         if (format != ModelFormat.LIGHTGBM_TEXT && options.categoryColumns() != null) {
             throw invalidArgument("--category-columns applies to LightGBM, but the model has format %s", format);

@@ -8,7 +8,6 @@ import static io.trimfan.model.importer.Numbers.checkSingleOutput;
 import static io.trimfan.model.importer.Numbers.parseInt;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSetMultimap;
@@ -23,18 +22,18 @@ import io.trimfan.core.deployment.ImportOptions.Zeros;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.importer.XgboostDocument.Booster;
 import io.trimfan.model.importer.XgboostDocument.BoosterModel;
-import io.trimfan.model.importer.XgboostDocument.ColumnCategories;
 import io.trimfan.model.importer.XgboostDocument.Learner;
 import io.trimfan.model.importer.XgboostDocument.Parameters;
 import io.trimfan.model.importer.XgboostDocument.Tree;
-import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Imports the JSON model of XGBoost 2 and 3: the boosters gbtree (including random forests), dart and gblinear. */
 final class XgboostImporter {
@@ -48,7 +47,8 @@ final class XgboostImporter {
     private final Learner learner;
     private final BoosterModel model;
     private final int columnCount;
-    private final boolean corruptsNonAsciiCategories;
+    private final XgboostColumns columns;
+    private final Set<Integer> categoricalColumns = new HashSet<>();
 
     XgboostImporter(byte[] artifact, ImportOptions options) {
         XgboostDocument document = XgboostDocument.parse(artifact);
@@ -58,8 +58,6 @@ final class XgboostImporter {
                     "XGBoost version %.100s is not supported; load the model in XGBoost 2 or 3 and save it again",
                     Arrays.toString(version));
         }
-        // Earlier versions save the UTF-8 bytes with offsets that count characters, and lose the end of the list.
-        corruptsNonAsciiCategories = Arrays.compare(version, new int[] {3, 4}) < 0;
         this.options = options;
         learner = document.learner();
         Booster booster = learner.gradientBooster();
@@ -73,6 +71,7 @@ final class XgboostImporter {
         if (!learner.featureNames().isEmpty()) {
             checkLength(learner.featureNames().size(), columnCount, "feature_names");
         }
+        columns = new XgboostColumns(document, model.cats(), columnCount, options);
     }
 
     List<Ambiguity> listAmbiguities(Catalog catalog) {
@@ -86,7 +85,8 @@ final class XgboostImporter {
                             .formatted(countEvaluatedTrees(treeCount), treeCount),
                     List.of(ImportOptions.of(Trees.BEST), ImportOptions.of(Trees.ALL))));
         }
-        Feature feature = options.zeros() == null ? NullOnlySplits.findFeature(buildEnsemble(catalog)) : null;
+        TreeEnsemble ensemble = buildEnsemble(catalog);
+        Feature feature = options.zeros() == null ? NullOnlySplits.findFeature(ensemble) : null;
         if (feature != null) {
             ambiguities.add(new Ambiguity(
                     ("a split separates only missing values of feature '%s', which is not nullable. Either training read 0"
@@ -94,19 +94,12 @@ final class XgboostImporter {
                             .formatted(feature.name()),
                     List.of(ImportOptions.of(Zeros.MISSING), ImportOptions.of(Zeros.VALUE))));
         }
+        ambiguities.addAll(columns.listAmbiguities(inputIndexByColumn.keySet(), categoricalColumns, catalog));
         return ambiguities;
     }
 
     ImmutableSetMultimap<String, List<String>> getStringLists() {
-        ImmutableSetMultimap.Builder<String, List<String>> listsByName = ImmutableSetMultimap.builder();
-        List<ColumnCategories> columns = getColumnCategories();
-        for (int column = 0; column < columns.size(); column++) {
-            List<JsonNode> categories = columns.get(column).getStringCategories();
-            if (!categories.isEmpty()) {
-                listsByName.put(getColumnName(column), CategoryLists.toStrings(categories));
-            }
-        }
-        return listsByName.build();
+        return columns.getStringLists();
     }
 
     /** May be called once. */
@@ -207,11 +200,13 @@ final class XgboostImporter {
             float value = condition * weight;
             return new TreeNode.Leaf(checkFinite(value, "leaf value"));
         }
-        int inputIndex = getInputIndex(checkIndex(tree.splitIndices()[node], columnCount, "split_indices value"));
+        int column = checkIndex(tree.splitIndices()[node], columnCount, "split_indices value");
+        int inputIndex = getInputIndex(column);
         boolean missingGoesLeft = tree.defaultLeft()[node] != 0;
         TreeNode first = readNode(tree, weight, tree.leftChildren()[node], depth + 1);
         TreeNode second = readNode(tree, weight, tree.rightChildren()[node], depth + 1);
         if (tree.splitType().length > 0 && tree.splitType()[node] != 0) {
+            categoricalColumns.add(column);
             // XGBoost sends the listed categories right, so the children are swapped.
             return new TreeNode.CategoricalSplit(
                     inputIndex, readCategories(tree, node), 0, !missingGoesLeft, second, first);
@@ -239,46 +234,8 @@ final class XgboostImporter {
         return inputIndexByColumn.computeIfAbsent(
                 column,
                 _ -> builder.registerInput(
-                        getColumnName(column), () -> createEncoding(column), () -> createStringEncoding(column)));
-    }
-
-    private String getColumnName(int column) {
-        return learner.featureNames().isEmpty()
-                ? "f" + column
-                : learner.featureNames().get(column);
-    }
-
-    private List<ColumnCategories> getColumnCategories() {
-        if (model.cats() == null || model.cats().enc().isEmpty()) {
-            return List.of();
-        }
-        checkLength(model.cats().enc().size(), columnCount, "cats.enc");
-        return model.cats().enc();
-    }
-
-    private InputEncoding createStringEncoding(int column) {
-        List<ColumnCategories> columns = getColumnCategories();
-        List<JsonNode> categories =
-                columns.isEmpty() ? List.of() : columns.get(column).getStringCategories();
-        // Saving a corrupt list again with a later version leaves undecodable bytes in it.
-        CharMatcher corrupt = corruptsNonAsciiCategories ? CharMatcher.ascii().negate() : CharMatcher.is('\uFFFD');
-        if (CategoryLists.toStrings(categories).stream().anyMatch(corrupt::matchesAnyOf)) {
-            throw invalidArgument(
-                    "the category list of feature '%.300s' is corrupt, because it is not ASCII; train with XGBoost 3.4 or later",
-                    getColumnName(column));
-        }
-        return CategoryLists.createStringEncoding(getColumnName(column), categories, options.zeros() == Zeros.MISSING);
-    }
-
-    private InputEncoding createEncoding(int column) {
-        List<ColumnCategories> columns = getColumnCategories();
-        List<JsonNode> categories =
-                columns.isEmpty() ? List.of() : columns.get(column).getIntegerCategories();
-        if (CategoryLists.requiresEncoding(categories)) {
-            return CategoryLists.createEncoding(getColumnName(column), categories, options.zeros() == Zeros.MISSING);
-        }
-        return options.zeros() == Zeros.MISSING
-                ? InputEncoding.Numeric.EXACT_ZERO_AS_MISSING
-                : InputEncoding.Numeric.IDENTITY;
+                        columns.getName(column),
+                        () -> columns.createNumericEncoding(column),
+                        () -> columns.createStringEncoding(column)));
     }
 }

@@ -1,5 +1,6 @@
 package io.trimfan.model.offline;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import io.trimfan.core.TrimfanException;
@@ -108,11 +109,16 @@ public final class ModelResolver {
     private @Nullable Resolution verifyCandidates(
             List<ImportOptions> candidates, Verifier verifier, List<TrimfanException> failures) throws IOException {
         List<ImportOptions> verified = new ArrayList<>();
+        Model firstModel = null;
         int rowCount = 0;
         for (ImportOptions candidate : candidates) {
             try {
-                rowCount = verifier.verifyModel(importModel(candidate));
-                verified.add(candidate);
+                Model model = importModel(candidate);
+                if (!model.equals(firstModel)) {
+                    rowCount = verifier.verifyModel(model);
+                    verified.add(candidate);
+                    firstModel = requireNonNullElse(firstModel, model);
+                }
             } catch (TrimfanException e) {
                 failures.add(e);
             }

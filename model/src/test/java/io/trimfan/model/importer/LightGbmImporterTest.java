@@ -211,4 +211,17 @@ class LightGbmImporterTest {
     void refusesInvalidModel(String original, String replacement, String expectedMessage) {
         assertRefused(MODEL.replace(original, replacement), expectedMessage);
     }
+
+    @ParameterizedTest
+    @CsvSource({"VALUES, 10", "CODES, 20"})
+    void numberStoredForListOfNumberTextsRequiresDecision(ImportOptions.StoredCategories stored, float expectedScore) {
+        String text = MODEL.replace("[0:1] [0:1]", "[0:1] [0:9]").replace(":null", ":[[\"10\", \"other\"]]");
+        assertNewFileRefused(text, "--stored-categories=values or --stored-categories=codes");
+
+        Model model = new ModelResolver(text.getBytes(UTF_8), CATALOG, ImportOptions.of(stored))
+                .resolveModel()
+                .model();
+        assertThat(ReferenceScorer.scoreRow(model, Map.of("ctr", FeatureValue.ofDoubles(CTR, 10))))
+                .isEqualTo(expectedScore);
+    }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
@@ -16,6 +17,7 @@ import io.trimfan.model.Model;
 import io.trimfan.model.offline.ModelResolver;
 import io.trimfan.model.testing.ModelFixture;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +26,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Models that cannot read a string feature. {@code ModelFixtureTest} checks the scores of those that can. */
 class StringCategoriesTest {
     private static final ModelFixture LIGHTGBM = ModelFixture.of("strings/lgb-stable");
-    private static final ModelFixture XGBOOST = ModelFixture.of("strings/xgb-stable");
 
     @ParameterizedTest
     @CsvSource({
@@ -53,19 +54,36 @@ class StringCategoriesTest {
         assertRefused(text.getBytes(UTF_8), LIGHTGBM.readCatalog(), "'media_type'", "distinct");
     }
 
-    @Test
-    void refusesNonAsciiListOfXgboostThatSavesItCorrupt() throws IOException {
-        ObjectNode document = (ObjectNode) Json.MAPPER.readTree(XGBOOST.readArtifact());
-        document.putArray("version").add(3).add(2).add(0);
+    @ParameterizedTest
+    @CsvSource({
+        "2, 大阪 Malmö Quito Kraków, is corrupt",
+        "2, Berlin Bonn Hamburg München, --intact-categories",
+        "2, München Berlin Bonn Hamburg, --intact-categories",
+        "2, crêpe paella salad soup, --intact-categories",
+        "4, München Berlin Bonn Hamburg, --intact-categories"
+    })
+    void refusesListWhoseOffsetsCountCharacters(int minorVersion, String words, String expectedMessage)
+            throws IOException {
+        ModelFixture fixture = ModelFixture.of("category-lists/xgb-polars-town");
+        ObjectNode document = (ObjectNode) Json.MAPPER.readTree(fixture.readArtifact());
+        document.putArray("version").add(3).add(minorVersion).add(0);
+        ObjectNode list = (ObjectNode) document.at("/learner/gradient_booster/model/cats/enc/0");
+        ArrayNode offsets = list.putArray("offsets").add(0);
+        StringBuilder text = new StringBuilder();
+        for (String word : words.split(" ", -1)) {
+            offsets.add(text.append(word).length());
+        }
+        ArrayNode values = list.putArray("values");
+        for (byte value : Arrays.copyOf(text.toString().getBytes(UTF_8), text.length())) {
+            values.add(value);
+        }
         byte[] artifact = Json.toBytes(document);
 
-        assertRefused(artifact, XGBOOST.readCatalog(), "'topic'", "XGBoost 3.4");
-        assertThat(resolveModel(artifact, changeType(XGBOOST, "topic", ValueType.INT32))
+        assertRefused(artifact, fixture.readCatalog(), "'town'", "3.4", expectedMessage);
+        assertThat(resolveModel(artifact, changeType(fixture, "town", ValueType.INT32))
                         .getSignature()
                         .getFeatures())
-                .filteredOn(Feature::isString)
-                .map(Feature::name)
-                .containsExactly("maturity", "media_type");
+                .hasSize(1);
     }
 
     @Test

@@ -22,6 +22,10 @@ class ModelResolverTest {
     @CsvSource(delimiter = '|', textBlock = """
             ambiguous/xgb-continued-training         | Pass --trees=best or --trees=all
             public-data/xgb-early-stopping           | Pass --trees=best or --trees=all
+            category-lists/xgb-sliced                | no category list for feature 'tier_code'
+            synthetic/xgb2-category-codes            | Pass --stored-categories=codes
+            category-lists/xgb-number-text-values    | Pass --stored-categories=values or --stored-categories=codes
+            category-lists/xgb-polars-dish           | Pass --intact-categories
             ambiguous/xgb-sparse-flags               | feature 'is_friend', which is not nullable
             ambiguous/xgb-sparse-counts              | Pass --zeros=missing or --zeros=value
             ambiguous/xgb-sparse-counts-exact        | Pass --zeros=missing or --zeros=value

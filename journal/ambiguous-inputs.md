@@ -1,0 +1,30 @@
+# Inputs that have two readings
+
+## Category lists
+
+Three kinds of model file gave a wrong score or a wrong refusal. Each rule had relied on what one library version usually writes.
+
+**No list.** With XGBoost 3.2.0, a sliced booster, a model trained on a NumPy array and one trained on a data frame of plain
+integers all save `"enc": []`. Only the first has lost something. Column names exclude the array, and any surviving list
+excludes slicing. What remains cannot be told apart, so it needs `--verify` or a confirmation. A file from XGBoost 2 is in the
+same state, and now gets the same treatment.
+
+**Numbers as text.** A numeric feature with the list `["1", "10", "2"]` was assumed to hold codes. Both readings are in use, so
+both are implemented, and verification selects one.
+
+**Non-ASCII lists.** The first idea was to accept every list that is valid UTF-8. That is wrong: from pandas, 3.2.0 saves
+`["ab", "Müller"]` as `["ab", "Mülle"]`, with a consistent `sorted_idx`, which is exactly the file of an intact list. No test on
+the file can be certain. So a list is accepted without a decision only on positive evidence: at least two offsets differ between
+the byte and the character reading, and all of them fall on a change of case or script under the byte reading only. If the text
+decides nothing, the version that saved the file does: 3.4 is accepted, and anything earlier needs verification or confirmation.
+
+## Files without an order
+
+Two pandas appends leave files with random names, and name order stored the older value.
+
+| Option | Result |
+| --- | --- |
+| Order by modification time | Rejected: a copy or a download changes it. |
+| Refuse such directories | Rejected: most hold each ID once. |
+| Detect conflicts while writing | Rejected: the older value may already be stored when the load stops. |
+| Read twice, and compare digests first | Chosen. Only directories with such names pay for it. Digests go to temporary files, so memory holds 1/128 of them. |

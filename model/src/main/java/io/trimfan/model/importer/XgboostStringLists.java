@@ -1,0 +1,66 @@
+package io.trimfan.model.importer;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import java.lang.Character.UnicodeScript;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Tells whether XGBoost has saved a list of strings intact.
+ *
+ * <p>The file holds the strings' UTF-8 bytes and their offsets. For pandas input, XGBoost before 3.4 counts the offsets in
+ * characters, so that "München", "Berlin" is saved as "Münche", "nBerli". For Arrow and Polars input it counts bytes. The
+ * file does not name the input, so the evidence is where the offsets fall in the text under each of the two readings.
+ */
+final class XgboostStringLists {
+    private static final int[] FIRST_VERSION_WITH_BYTE_OFFSETS = {3, 4};
+    /** One offset can fall between two words by chance. */
+    private static final int MIN_EVIDENT_OFFSET_COUNT = 2;
+
+    private XgboostStringLists() {}
+
+    /** Whether an offset splits a character, which the decoder has then replaced. */
+    static boolean isCorrupt(List<String> categories) {
+        return categories.stream().anyMatch(CharMatcher.is('\uFFFD')::matchesAnyOf);
+    }
+
+    /** Returns false if the list, which was read with byte offsets, may differ from that of training. */
+    static boolean isEvidentlyIntact(List<String> categories, int[] version) {
+        String text = String.join("", categories);
+        if (CharMatcher.ascii().matchesAllOf(text)) {
+            return true;
+        }
+        int[] codePoints = text.codePoints().toArray();
+        int offset = 0;
+        int codePointIndex = 0;
+        int disputedCount = 0;
+        boolean fitsBytes = true;
+        boolean fitsCharacters = true;
+        for (String category : categories.subList(0, categories.size() - 1)) {
+            offset += Utf8.encodedLength(category);
+            codePointIndex += category.codePointCount(0, category.length());
+            if (offset != codePointIndex) {
+                disputedCount++;
+                fitsBytes &= startsWord(codePoints, codePointIndex);
+                fitsCharacters &= startsWord(codePoints, offset);
+            }
+        }
+        // The text outranks the version, because saving a model again with a later version does not repair it.
+        boolean isTextDecisive = disputedCount >= MIN_EVIDENT_OFFSET_COUNT && fitsBytes != fitsCharacters;
+        return isTextDecisive ? fitsBytes : Arrays.compare(version, FIRST_VERSION_WITH_BYTE_OFFSETS) >= 0;
+    }
+
+    /** Whether the letter at {@code index} follows one of another script, or is a capital after a small letter. */
+    private static boolean startsWord(int[] codePoints, int index) {
+        if (index >= codePoints.length) {
+            return false;
+        }
+        int previous = codePoints[index - 1];
+        int current = codePoints[index];
+        return (Character.isLowerCase(previous) && Character.isUpperCase(current))
+                || (Character.isLetter(previous)
+                        && Character.isLetter(current)
+                        && UnicodeScript.of(previous) != UnicodeScript.of(current));
+    }
+}
