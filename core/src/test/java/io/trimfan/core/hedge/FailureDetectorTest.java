@@ -1,0 +1,51 @@
+package io.trimfan.core.hedge;
+
+import static io.trimfan.core.hedge.FailureDetector.IDLE_HALF_LIFE_NANOS;
+import static io.trimfan.core.hedge.FailureDetector.MIN_SUSPECT_SILENCE_NANOS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.api.Test;
+
+class FailureDetectorTest {
+    private static final long LATENCY_NANOS = MILLISECONDS.toNanos(50);
+
+    private final FailureDetector detector = new FailureDetector(0);
+
+    @Test
+    void silentReplicaIsSuspectedUntilItsNextAnswer() {
+        detector.recordRequest(0);
+        detector.recordRequest(MIN_SUSPECT_SILENCE_NANOS - 1);
+        assertThat(detector.isSuspected(MIN_SUSPECT_SILENCE_NANOS - 1)).isFalse();
+        assertThat(detector.isSuspected(MIN_SUSPECT_SILENCE_NANOS)).isTrue();
+        assertThat(detector.estimateLatencyNanos(LATENCY_NANOS)).isEqualTo(LATENCY_NANOS);
+        detector.recordAnswer(0, LATENCY_NANOS);
+        assertThat(detector.isSuspected(LATENCY_NANOS)).isFalse();
+    }
+
+    @Test
+    void usualLatencyIsNotSuspected() {
+        long nowNanos = recordSlowCalls();
+        detector.recordRequest(nowNanos);
+        assertThat(detector.isSuspected(nowNanos + 2 * LATENCY_NANOS)).isFalse();
+        assertThat(detector.isSuspected(nowNanos + 3 * LATENCY_NANOS)).isTrue();
+    }
+
+    @Test
+    void idleReplicaIsNotSuspectedAndItsEstimateDecays() {
+        long nowNanos = recordSlowCalls() + IDLE_HALF_LIFE_NANOS;
+        assertThat(detector.isSuspected(nowNanos)).isFalse();
+        assertThat(detector.estimateLatencyNanos(nowNanos)).isCloseTo(LATENCY_NANOS / 2, withinPercentage(1));
+    }
+
+    /** Returns the time of the last answer. */
+    private long recordSlowCalls() {
+        int callCount = 100;
+        for (int index = 0; index < callCount; index++) {
+            detector.recordRequest(index * LATENCY_NANOS);
+            detector.recordAnswer(index * LATENCY_NANOS, (index + 1) * LATENCY_NANOS);
+        }
+        return callCount * LATENCY_NANOS;
+    }
+}
