@@ -1,26 +1,45 @@
 package io.trimfan.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.resolver.dns.DnsNameResolver;
+import io.netty.resolver.dns.DnsNameResolverBuilder;
+import io.netty.resolver.dns.DnsServerAddressStreamProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Resolves each target to all its addresses. A target that fails to resolve keeps its last ones. Not thread-safe. */
 final class DnsResolver implements Supplier<Set<InetSocketAddress>> {
+    /*
+     * InetAddress caches each answer for 30 s whatever its TTL, and only a setting of the whole JVM changes that. So this class
+     * asks the name servers through Netty, which also reads the hosts file and the search domains.
+     */
+
     private static final System.Logger LOGGER = System.getLogger(DnsResolver.class.getName());
 
     private final List<HostAndPort> targets;
+    private final DnsServerAddressStreamProvider nameServers;
     private final SetMultimap<HostAndPort, InetSocketAddress> addressesByTarget = HashMultimap.create();
 
-    DnsResolver(List<String> targets) {
+    DnsResolver(List<String> targets, DnsServerAddressStreamProvider nameServers) {
+        this.nameServers = nameServers;
         checkArgument(!targets.isEmpty(), "targets is empty, expected at least one HOST:PORT");
         this.targets = targets.stream().map(HostAndPort::fromString).toList();
         this.targets.forEach(
@@ -29,18 +48,31 @@ final class DnsResolver implements Supplier<Set<InetSocketAddress>> {
 
     @Override
     public Set<InetSocketAddress> get() {
-        for (HostAndPort target : targets) {
-            try {
-                // Each address remembers the host name, against which TLS verifies the root.
-                addressesByTarget.replaceValues(
-                        target,
-                        Stream.of(InetAddress.getAllByName(target.getHost()))
-                                .map(address -> new InetSocketAddress(address, target.getPort()))
-                                .toList());
-            } catch (UnknownHostException e) {
-                LOGGER.log(System.Logger.Level.WARNING, "cannot resolve target {0}: {1}", target, e.getMessage());
-            }
+        EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("trimfan-dns", true), NioIoHandler.newFactory());
+        try (DnsNameResolver resolver = new DnsNameResolverBuilder(eventLoops.next())
+                .datagramChannelType(NioDatagramChannel.class)
+                .socketChannelType(NioSocketChannel.class)
+                .nameServerProvider(nameServers)
+                .build()) {
+            targets.forEach(target -> resolveTarget(resolver, target));
+        } finally {
+            var _ = eventLoops.shutdownGracefully(0, 0, SECONDS);
         }
         return Set.copyOf(addressesByTarget.values());
+    }
+
+    private void resolveTarget(DnsNameResolver resolver, HostAndPort target) {
+        try {
+            List<InetSocketAddress> addresses = new ArrayList<>();
+            for (InetAddress address : Uninterruptibles.getUninterruptibly(resolver.resolveAll(target.getHost()))) {
+                // TLS verifies the root against this host name, so it must not gain a search domain.
+                addresses.add(new InetSocketAddress(
+                        InetAddress.getByAddress(target.getHost(), address.getAddress()), target.getPort()));
+            }
+            addressesByTarget.replaceValues(target, addresses);
+        } catch (ExecutionException | UnknownHostException e) {
+            LOGGER.log(System.Logger.Level.WARNING, "cannot resolve target {0}: {1}", target, e.getMessage());
+        }
     }
 }

@@ -169,10 +169,12 @@ final class HedgedCall<Q, R> {
                 return;
             }
             degradedRoots.add(root);
-            fallback = reply;
+            if (fallback == null || call.qualityOrder().compare(response, fallback.response()) > 0) {
+                fallback = reply;
+            }
             long remainingNanos = deadlineNanos - deadlineNanos / FALLBACK_MARGIN_DIVISOR - getElapsedNanos();
-            setTimer(remainingNanos, () -> result.complete(reply));
-        } else if (!RETRYABLE_CODES.contains(status.getCode())) {
+            setTimer(remainingNanos, () -> finishCall(status));
+        } else if (outcome.retryForbidden() || !RETRYABLE_CODES.contains(status.getCode())) {
             finishCall(status);
             return;
         }

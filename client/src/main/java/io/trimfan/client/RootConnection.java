@@ -34,6 +34,9 @@ final class RootConnection {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
     private static final int FLOW_CONTROL_WINDOW = 16 << 20;
+    /** Tells a request that is too large from an overloaded root, which have the same status code. */
+    private static final Metadata.Key<String> RETRY_PUSHBACK =
+            Metadata.Key.of("grpc-retry-pushback-ms", Metadata.ASCII_STRING_MARSHALLER);
 
     private final Root root;
     private final ScheduledExecutorService scheduler;
@@ -85,7 +88,7 @@ final class RootConnection {
 
     /** The end of a call. {@code response} is null if the root sent none. */
     record Outcome<R>(
-            Status status, Metadata headers, @Nullable R response) {}
+            Status status, Metadata headers, @Nullable R response, boolean retryForbidden) {}
 
     /** Starts a call, and calls {@code listener} once.  */
     <Q, R> ClientCall<Q, R> startCall(
@@ -113,13 +116,14 @@ final class RootConnection {
                     @Override
                     public void onClose(Status status, Metadata trailers) {
                         openCallCount.decrementAndGet();
+                        boolean retryForbidden = "-1".equals(trailers.get(RETRY_PUSHBACK));
                         if (status.isOk() || status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
                             lastResponseNanos = System.nanoTime();
-                            root.recordAdmission(status.isOk());
+                            root.recordAdmission(status.isOk() || retryForbidden);
                         } else if (status.getCode() == Status.Code.UNAVAILABLE) {
                             eject();
                         }
-                        listener.accept(new Outcome<>(status, responseHeaders, response));
+                        listener.accept(new Outcome<>(status, responseHeaders, response, retryForbidden));
                     }
                 },
                 copy);

@@ -10,11 +10,13 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.Metadata;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.resolver.dns.DnsServerAddressStreamProviders;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.ScoringGrpc;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +75,7 @@ public final class ScoringClient implements AutoCloseable {
 
     /** Starts a client of every address of each {@code HOST:PORT} in {@code targets}, which it keeps resolving. */
     public static Builder builder(List<String> targets) {
-        return builder(new DnsResolver(targets));
+        return builder(new DnsResolver(targets, DnsServerAddressStreamProviders.platformDefault()));
     }
 
     /** Starts a client of the roots that {@code resolver} returns. It may block, and one thread calls it repeatedly. */
@@ -92,7 +94,13 @@ public final class ScoringClient implements AutoCloseable {
                 ? DEFAULT_DEADLINE
                 : Duration.ofMillis(Integer.toUnsignedLong(request.getDeadlineMs()));
         CompletableFuture<Reply<ScoreResponse>> reply = send(new Call<>(
-                ScoringGrpc.getScoreMethod(), request, headers, deadline, deadline, ScoringClient::isDegraded));
+                ScoringGrpc.getScoreMethod(),
+                request,
+                headers,
+                deadline,
+                deadline,
+                ScoringClient::isDegraded,
+                Comparator.comparingLong(ScoringClient::countScores)));
         CompletableFuture<ScoreResponse> response = reply.thenApply(Reply::response);
         var _ = response.whenComplete((_, _) -> reply.cancel(false));
         return response;
@@ -150,6 +158,12 @@ public final class ScoringClient implements AutoCloseable {
         if (ownsScheduler) {
             scheduler.shutdownNow();
         }
+    }
+
+    private static long countScores(ScoreResponse response) {
+        return response.getResultsList().stream()
+                .mapToLong(result -> result.getScoresCount() - result.getUnscoredCount())
+                .sum();
     }
 
     private static ScheduledExecutorService createScheduler() {

@@ -23,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.Collections;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,7 +43,9 @@ final class FakeRoot implements AutoCloseable {
     volatile boolean paused;
     volatile boolean stallsNextRequest;
     volatile boolean degraded;
+    volatile int scoreCount;
     volatile Status status = Status.OK;
+    final Metadata trailers = new Metadata();
     volatile Metadata lastHeaders = new Metadata();
 
     private final String name;
@@ -130,13 +133,16 @@ final class FakeRoot implements AutoCloseable {
             } else if (status.isOk()) {
                 ScoreResponse.Builder response =
                         ScoreResponse.newBuilder().setRequestId(name).setComplete(!degraded);
+                response.addResultsBuilder().addAllScores(Collections.nCopies(scoreCount, 1f));
                 if (degraded) {
                     response.addMissingPartitionsBuilder().setPartition("p0");
                 }
                 observer.onNext(response.build());
                 observer.onCompleted();
             } else {
-                observer.onError(status.asException());
+                Metadata copy = new Metadata();
+                copy.merge(trailers);
+                observer.onError(status.asException(copy));
             }
         }
     }

@@ -171,6 +171,28 @@ class ScoringClientTest {
     }
 
     @Test
+    void tooLargeRequestIsNotRetried() {
+        connect(first, second);
+        for (FakeRoot root : List.of(first, second)) {
+            root.status = Status.RESOURCE_EXHAUSTED;
+            root.trailers.put(Metadata.Key.of("grpc-retry-pushback-ms", Metadata.ASCII_STRING_MARSHALLER), "-1");
+        }
+        assertFailure(Status.Code.RESOURCE_EXHAUSTED);
+        assertThat(first.requestCount.get() + second.requestCount.get()).isOne();
+    }
+
+    @Test
+    void degradedResponseWithMostScoresIsReturned() {
+        connect(first, second);
+        first.degraded = true;
+        second.degraded = true;
+        first.scoreCount = 39;
+        for (int count = 0; count < 16; count++) {
+            assertThat(client.score(REQUEST).join().getRequestId()).isEqualTo("first");
+        }
+    }
+
+    @Test
     void badRequestIsNotRetried() {
         connect(first, second);
         first.status = Status.INVALID_ARGUMENT;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // Lists would box every ID; instances are never compared.
 public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes) {
     private static final int SAMPLE_ROW_COUNT = 32;
+    private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     public FetchedRows {
         checkArgument(ids.length == rows.length, "%s ids require as many rows, got %s", ids.length, rows.length);
@@ -60,6 +61,28 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
             }
         }
         return indexes;
+    }
+
+    /** Returns a copy in which every occurrence of an ID has the outcome of its first. A write may have come between them. */
+    public FetchedRows unifyDuplicates() {
+        @Nullable Row[] unifiedRows = rows.clone();
+        BitSet unifiedFailures = (BitSet) failedIndexes.clone();
+        // An open-addressing table of each ID's first index plus one, because a HashMap would box every ID.
+        int[] table = new int[4 * Integer.highestOneBit(ids.length)];
+        int mask = table.length - 1;
+        for (int index = 0; index < ids.length; index++) {
+            int slot = (int) ((ids[index] * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(mask));
+            while (table[slot] != 0 && ids[table[slot] - 1] != ids[index]) {
+                slot = (slot + 1) & mask;
+            }
+            if (table[slot] == 0) {
+                table[slot] = index + 1;
+            } else {
+                unifiedRows[index] = rows[table[slot] - 1];
+                unifiedFailures.set(index, failedIndexes.get(table[slot] - 1));
+            }
+        }
+        return new FetchedRows(ids, unifiedRows, unifiedFailures);
     }
 
     /** Returns a copy with the rows of {@code loaded} at {@code indexes}, or null unless each is the same revision. */

@@ -13,6 +13,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
 import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
 import io.grpc.Status;
@@ -143,11 +144,14 @@ enum GrpcCodec implements ApiCodec {
 
     @Override
     public HttpResponse encodeError(ApiError error) {
-        return HttpResponse.of(RESPONSE_HEADERS.toBuilder()
+        ResponseHeadersBuilder headers = RESPONSE_HEADERS.toBuilder()
                 .addInt(GrpcHeaderNames.GRPC_STATUS, error.grpcCode().value())
-                .add(GrpcHeaderNames.GRPC_MESSAGE, StatusMessageEscaper.escape(error.message()))
-                .endOfStream(true)
-                .build());
+                .add(GrpcHeaderNames.GRPC_MESSAGE, StatusMessageEscaper.escape(error.message()));
+        if (error.httpStatus().equals(HttpStatus.REQUEST_ENTITY_TOO_LARGE)) {
+            // The status is that of an overload. A negative pushback tells every gRPC client not to retry.
+            headers.addInt("grpc-retry-pushback-ms", -1);
+        }
+        return HttpResponse.of(headers.endOfStream(true).build());
     }
 
     static HttpData frameMessage(Message message) {

@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One try to get a partition's scores from one leaf. It takes one frame, and more only if the leaf lacks rows. */
 final class Attempt implements AttemptListener {
-    /** Receives the outcome. Unless the attempt is abandoned, exactly one method is called. */
+    /** Unless the attempt is abandoned, exactly one of the methods after the first is called. */
     interface Listener {
+        void onFrameSent();
+
         void onReply(Attempt attempt, ScoreReply reply, Signature modelSignature);
 
         void onSignatureMismatch(Attempt attempt, Signature requiredSignature);
@@ -34,13 +36,11 @@ final class Attempt implements AttemptListener {
     private final LeafConnection connection;
     private final Announcement target;
     private final AttemptKind kind;
+    private final ByteBudget.Account account;
     private final Listener listener;
     private Transfer transfer;
     private FrameSender.@Nullable SentFrame latestFrame;
     private int frameCount;
-
-    /** What the attempt has earned beyond the budget's limit on savings. It pays for a repair first. */
-    private double spareBytes;
 
     private boolean awaitingAnswer;
     private boolean pending = true;
@@ -51,12 +51,14 @@ final class Attempt implements AttemptListener {
             Announcement target,
             AttemptKind kind,
             Transfer transfer,
+            ByteBudget.Account account,
             Listener listener) {
         this.context = context;
         this.connection = connection;
         this.target = target;
         this.kind = kind;
         this.transfer = transfer;
+        this.account = account;
         this.listener = listener;
     }
 
@@ -91,12 +93,12 @@ final class Attempt implements AttemptListener {
         if (isAwaitingAnswer()) {
             connection.abandonAttempt(this);
         }
-        pending = false;
+        finish();
     }
 
     @Override
     public void onReply(ScoreReply reply, Signature modelSignature) {
-        pending = false;
+        finish();
         context.engine().metrics().recordReply(frameCount > 1);
         listener.onReply(this, reply, modelSignature);
     }
@@ -107,19 +109,19 @@ final class Attempt implements AttemptListener {
         long startNanos = context.getNanoTime();
         transfer = context.engine()
                 .transfers()
-                .selectRepair((ReuseTransfer) transfer, rows, storedAllRows, context.payloads());
+                .selectRepair((ReuseTransfer) transfer, rows, storedAllRows, account, context.payloads());
         sendFrame(startNanos);
     }
 
     @Override
     public void onSignatureMismatch(Signature requiredSignature) {
-        pending = false;
+        finish();
         listener.onSignatureMismatch(this, requiredSignature);
     }
 
     @Override
     public void onFailure(Reason reason) {
-        pending = false;
+        finish();
         listener.onFailure(reason);
     }
 
@@ -130,15 +132,20 @@ final class Attempt implements AttemptListener {
                 context.values().loadValues(candidates, this::resumeSend);
                 return;
             }
-            boolean firstRouting = kind == AttemptKind.FIRST && frameCount == 0;
+            boolean firstRouting = account.isFirstRouting() && frameCount == 0;
             // A failover may follow a step of this root's clock, after which every leaf takes a fresh frame for
             // expired.
             boolean expires = kind != AttemptKind.FAILOVER;
             latestFrame =
                     context.frames().sendFrame(connection, target, transfer, firstRouting, expires, startNanos, this);
             awaitingAnswer = true;
-            chargeBudget(latestFrame);
+            // Resends and failovers follow a fault, which the bound on bytes leaves out.
+            if (kind == AttemptKind.FIRST || kind == AttemptKind.HEDGE) {
+                account.recordFrame(
+                        latestFrame.payloadSize(), latestFrame.content().requiredBytes());
+            }
             frameCount++;
+            listener.onFrameSent();
         } catch (TrimfanException e) {
             if (e.getCode() != Code.TOO_LARGE) {
                 throw e;
@@ -153,7 +160,7 @@ final class Attempt implements AttemptListener {
         }
         context.engine().metrics().recordValueLoad(outcome);
         if (outcome != LoadOutcome.LOADED) {
-            pending = false;
+            finish();
             listener.onValuesUnavailable(outcome);
         } else if (connection.getAnnouncement() == null) {
             onFailure(Reason.UNAVAILABLE);
@@ -162,13 +169,10 @@ final class Attempt implements AttemptListener {
         }
     }
 
-    // Resends and failovers follow a fault, which the bound on bytes leaves out.
-    private void chargeBudget(FrameSender.SentFrame frame) {
-        if (kind == AttemptKind.FIRST || kind == AttemptKind.HEDGE) {
-            int requiredBytes = frame.content().requiredBytes();
-            double earnedBytes =
-                    kind == AttemptKind.FIRST && frameCount == 0 ? ByteBudget.getAllowance(requiredBytes) : spareBytes;
-            spareBytes = connection.getByteBudget().addBytes(earnedBytes - frame.payloadSize(), requiredBytes);
+    private void finish() {
+        if (pending) {
+            pending = false;
+            account.close();
         }
     }
 }

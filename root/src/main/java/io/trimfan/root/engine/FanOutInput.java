@@ -1,12 +1,14 @@
 package io.trimfan.root.engine;
 
 import io.trimfan.root.fetch.RequiredGroups;
+import java.util.Set;
 
 /**
  * What every frame of a fan-out has in common.
  *
  * @param groups the groups that the snapshot's rows were checked for
  * @param replicaSeed the random part of the choice of replicas, which is the same for all partitions
+ * @param routedPartitions the partitions that got a frame of this request, also from an earlier fan-out
  */
 record FanOutInput(
         long requestId,
@@ -14,7 +16,8 @@ record FanOutInput(
         long fetchNanos,
         long timeoutNanos,
         long responseDueNanos,
-        long replicaSeed) {
+        long replicaSeed,
+        Set<String> routedPartitions) {
     /** The share of the timeout that must be left for a request to start again with a new snapshot. */
     static final int RESTART_DIVISOR = 4;
 }

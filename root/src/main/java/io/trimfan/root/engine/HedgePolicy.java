@@ -1,17 +1,11 @@
 package io.trimfan.root.engine;
 
-import io.trimfan.root.metrics.AttemptKind;
-import io.trimfan.root.replica.ByteBudget;
 import io.trimfan.root.replica.LeafConnection;
-import org.jspecify.annotations.Nullable;
 
 /** Decides whether an unanswered frame is sent to another replica too. See journal/hedging-and-admission.md. */
 record HedgePolicy(Conditions conditions, LeafConnection connection, long sentNanos) {
     /** The share of the timeout after which a frame is late, however slow its replica usually is. */
     private static final int LATE_DIVISOR = 3;
-
-    /** The share of the timeout after which a silent replica is presumed to have failed. */
-    private static final int SILENCE_DIVISOR = 5;
 
     /** The share of the timeout after which completeness takes precedence over the byte budget. */
     private static final int FAILOVER_DIVISOR = 2;
@@ -32,20 +26,12 @@ record HedgePolicy(Conditions conditions, LeafConnection connection, long sentNa
         return getSilenceNanos(other) < getDelayNanos();
     }
 
-    /** Returns how a frame of {@code size} bytes to {@code other} is paid for, or null if it must not be sent. */
-    @Nullable
-    AttemptKind selectKind(LeafConnection other, long size) {
-        boolean presumedFailed = getSilenceNanos(connection) >= conditions.timeoutNanos / SILENCE_DIVISOR;
-        ByteBudget budget = other.getByteBudget();
-        if (presumedFailed ? budget.canBorrow((double) size) : budget.canSpend((double) size)) {
-            return AttemptKind.HEDGE;
-        }
-        // Bounded all the same: the late replica is ejected, and gets no new requests.
-        return !conditions.overloaded
-                        && getAgeNanos() >= conditions.timeoutNanos / FAILOVER_DIVISOR
-                        && !other.isEjected()
-                ? AttemptKind.FAILOVER
-                : null;
+    /** Whether the silence is so long that it counts as a fault, which the bound on bytes leaves out. */
+    boolean allowsFailover(LeafConnection other) {
+        return getAgeNanos() >= conditions.timeoutNanos / FAILOVER_DIVISOR
+                && getSilenceNanos(connection) >= connection.getHedgeDelayNanos()
+                && !other.isEjected()
+                && !conditions.overloaded;
     }
 
     private long getDelayNanos() {

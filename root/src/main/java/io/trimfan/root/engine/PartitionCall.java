@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.metrics.LoadOutcome;
+import io.trimfan.root.replica.ByteBudget;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.replica.ReplicaSet;
 import io.trimfan.root.scoring.MissingPartition;
@@ -102,13 +103,9 @@ final class PartitionCall implements Attempt.Listener {
                 context.input().replicaSeed(),
                 conditions.nowNanos());
         if (other != null) {
-            Transfer transfer = selectTransfer(
-                    other, requireNonNull(other.getAnnouncement()).signature(), false);
-            AttemptKind kind = policy.selectKind(
-                    other,
-                    transfer.estimateSize(latest.getLatestFrame().content().requiredBytes()));
-            if (kind != null) {
-                startAttempt(other, kind);
+            startAttempt(other, AttemptKind.HEDGE);
+            if (!done && isEligible(other) && policy.allowsFailover(other)) {
+                startAttempt(other, AttemptKind.FAILOVER);
             }
         }
     }
@@ -116,6 +113,11 @@ final class PartitionCall implements Attempt.Listener {
     void abandonAttempts() {
         done = true;
         attempts.forEach(Attempt::abandon);
+    }
+
+    @Override
+    public void onFrameSent() {
+        context.input().routedPartitions().add(target.partition());
     }
 
     @Override
@@ -179,17 +181,26 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         long startNanos = context.getNanoTime();
-        Transfer transfer = selectTransfer(connection, version.signature(), untrimmed);
-        Attempt attempt = new Attempt(context, connection, version, kind, transfer, this);
+        ByteBudget.Account account = connection
+                .getByteBudget()
+                .openAccount(kind == AttemptKind.FIRST
+                        && !context.input().routedPartitions().contains(target.partition()));
+        TransferPolicy policy = context.engine().transfers();
+        Transfer transfer = untrimmed
+                ? policy.selectUntrimmed(version.signature())
+                : policy.selectTransfer(connection, version.signature(), account, context.payloads(), startNanos);
+        if (kind == AttemptKind.HEDGE && transfer instanceof PlainTransfer) {
+            int requiredBytes = requireNonNull(findLatestPendingAttempt())
+                    .getLatestFrame()
+                    .content()
+                    .requiredBytes();
+            if (!account.tryReserveFrames(requiredBytes, requiredBytes)) {
+                return;
+            }
+        }
+        Attempt attempt = new Attempt(context, connection, version, kind, transfer, account, this);
         attempts.add(attempt);
         attempt.start(startNanos);
-    }
-
-    private Transfer selectTransfer(LeafConnection connection, Signature signature, boolean untrimmed) {
-        TransferPolicy policy = context.engine().transfers();
-        return untrimmed
-                ? policy.selectUntrimmed(signature)
-                : policy.selectTransfer(connection, signature, context.payloads(), context.getNanoTime());
     }
 
     private boolean isEligible(LeafConnection connection) {

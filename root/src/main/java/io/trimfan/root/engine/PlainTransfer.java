@@ -19,11 +19,6 @@ record PlainTransfer(Signature signature, @Nullable Signature union) implements 
     }
 
     @Override
-    public long estimateSize(int requiredBytes) {
-        return requiredBytes;
-    }
-
-    @Override
     public Body buildBody(PayloadFactory payloads) {
         PayloadContent content = payloads.describeColumns(signature);
         // The union is left out if a feature that the model does not read would cost a candidate its score.

@@ -14,17 +14,11 @@ import java.util.BitSet;
  * @param unknownRows the rows that {@code mirror} did not know the leaf to hold
  * @param repair whether the leaf has answered an earlier frame of this attempt with missing rows
  */
-record ReuseTransfer(
-        Signature signature, CacheMirror mirror, BitSet unknownRows, BitSet inlineRows, long size, boolean repair)
+record ReuseTransfer(Signature signature, CacheMirror mirror, BitSet unknownRows, BitSet inlineRows, boolean repair)
         implements Transfer {
     @Override
     public BitSet findCandidatesToLoad(PayloadFactory payloads) {
         return requireNonNull(payloads.findReusePayload(signature)).findCandidatesWithoutValues(inlineRows);
-    }
-
-    @Override
-    public long estimateSize(int requiredBytes) {
-        return size;
     }
 
     @Override

@@ -12,7 +12,9 @@ import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** One request on its lane: fetches a snapshot, fans it out, and answers before the deadline with whatever it has. */
@@ -30,6 +32,7 @@ final class ScoringRequest implements FanOut.Listener {
     private final long timeoutNanos;
     private final long responseDueNanos;
     private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
+    private final Set<String> routedPartitions = new HashSet<>();
     private List<PartitionTarget> targets = List.of();
     private long requestId;
     private long fetchNanos;
@@ -105,8 +108,8 @@ final class ScoringRequest implements FanOut.Listener {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
         lane.batcher().addMember(replicaSeed -> {
-            FanOutInput input =
-                    new FanOutInput(requestId, groups, fetchNanos, timeoutNanos, responseDueNanos, replicaSeed);
+            FanOutInput input = new FanOutInput(
+                    requestId, groups, fetchNanos, timeoutNanos, responseDueNanos, replicaSeed, routedPartitions);
             return new FanOut(context, lane, input, snapshot, this).planSends(targets);
         });
     }

@@ -23,8 +23,5 @@ sealed interface Transfer permits PlainTransfer, ReuseTransfer {
     /** Returns the candidates whose values must be loaded into the snapshot before {@link #buildBody}. */
     BitSet findCandidatesToLoad(PayloadFactory payloads);
 
-    /** Estimates the payload's size, given that of the plain one. */
-    long estimateSize(int requiredBytes);
-
     Body buildBody(PayloadFactory payloads);
 }

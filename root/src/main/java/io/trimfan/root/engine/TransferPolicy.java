@@ -62,11 +62,16 @@ final class TransferPolicy {
         return new PlainTransfer(signature, view.getUnionSignature());
     }
 
-    /** Selects the first frame of an attempt. */
-    Transfer selectTransfer(LeafConnection connection, Signature signature, PayloadFactory payloads, long nowNanos) {
+    /** Selects the first frame of an attempt. A reuse frame is reserved in {@code account}, with a plain one to repair it. */
+    Transfer selectTransfer(
+            LeafConnection connection,
+            Signature signature,
+            ByteBudget.Account account,
+            PayloadFactory payloads,
+            long nowNanos) {
         if (payloads.getSnapshot().getCandidateCount() >= MIN_REUSE_CANDIDATE_COUNT
                 && payloads.readsStoredCandidates(signature)) {
-            Transfer reuse = planReuse(connection, signature, payloads, nowNanos);
+            Transfer reuse = planReuse(connection, signature, account, payloads, nowNanos);
             if (reuse != null) {
                 return reuse;
             }
@@ -75,25 +80,32 @@ final class TransferPolicy {
         return settings.trimming() ? new PlainTransfer(signature, null) : selectUntrimmed(signature);
     }
 
-    /** Selects the frame that follows the leaf's answer that it lacks {@code missingRows}. A second repair is plain. */
-    Transfer selectRepair(ReuseTransfer previous, BitSet missingRows, boolean storedAllRows, PayloadFactory payloads) {
+    /** Selects the frame that supplies {@code missingRows}. It is plain unless a further repair can be reserved. */
+    Transfer selectRepair(
+            ReuseTransfer previous,
+            BitSet missingRows,
+            boolean storedAllRows,
+            ByteBudget.Account account,
+            PayloadFactory payloads) {
         if (previous.repair()) {
             return new PlainTransfer(previous.signature(), null);
         }
         ReusePayload rows = requireNonNull(payloads.findReusePayload(previous.signature()));
         BitSet inlineRows = (BitSet) missingRows.clone();
         inlineRows.or(storedAllRows ? rows.getKeys().getUncacheableRows() : previous.inlineRows());
-        return new ReuseTransfer(
-                previous.signature(),
-                previous.mirror(),
-                inlineRows,
-                inlineRows,
-                rows.estimateSize(inlineRows.cardinality()),
-                true);
+        long size = rows.estimateSize(inlineRows.cardinality());
+        int requiredBytes = Ints.saturatedCast(rows.estimateRequiredBytes());
+        return account.tryReserveFrames(requiredBytes, size, requiredBytes)
+                ? new ReuseTransfer(previous.signature(), previous.mirror(), inlineRows, inlineRows, true)
+                : new PlainTransfer(previous.signature(), null);
     }
 
     private @Nullable Transfer planReuse(
-            LeafConnection connection, Signature signature, PayloadFactory payloads, long nowNanos) {
+            LeafConnection connection,
+            Signature signature,
+            ByteBudget.Account account,
+            PayloadFactory payloads,
+            long nowNanos) {
         if (!settings.trimming()
                 || !settings.rowReuse().isEnabled(connection.isLocal())
                 || !connection.acceptsReusePayloads()) {
@@ -121,8 +133,8 @@ final class TransferPolicy {
         if (size > requiredBytes / 2) {
             lastLargeFrameNanos = nowNanos;
         }
-        return connection.getByteBudget().canSpend(size - ByteBudget.getAllowance(requiredBytes))
-                ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, size, false)
+        return account.tryReserveFrames(requiredBytes, size, requiredBytes)
+                ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, false)
                 : null;
     }
 }

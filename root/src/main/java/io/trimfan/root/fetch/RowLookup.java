@@ -76,7 +76,7 @@ public final class RowLookup {
                 failedIndexes.set(miss.index);
             }
         }
-        return new FetchedRows(ids, rows, failedIndexes);
+        return new FetchedRows(ids, rows, failedIndexes).unifyDuplicates();
     }
 
     private @Nullable CacheEntry findSufficientEntry(PendingRow row) {

@@ -2,45 +2,98 @@ package io.trimfan.root.replica;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 
-/**
- * Keeps the bytes sent to one leaf within 1.1 times those that its model requires. Each request earns its required bytes and a
- * little more, and every frame is paid for. Hedges and reuse frames that are larger than plain ones need savings. Thread-safe.
- */
+/** Keeps the bytes that one root sends to one leaf within 1.1 times those that its model requires. Thread-safe. */
 public final class ByteBudget {
-    /** Frame headers are not charged. They take up to 6.3% of a 1 KB payload, which leaves this much. */
+    /*
+     * A request earns a little more than its plain frame costs, and a plain frame needs no repair. Every other frame is sent only
+     * after the most that its attempt can still cost has been reserved from savings. So each root keeps the bound by itself,
+     * whatever other roots make the leaf evict.
+     */
+
+    /** With the header, which is 6.3% of the smallest payload that the bound covers, this stays under 1.1. */
     private static final double ALLOWED_RATIO = 1.03;
 
-    /** Bounds how long past savings count, and the debt of a fault. It lets every lane discover a silent replica. */
-    private final int burstFrameCount;
+    static final int FRAME_HEADER_BYTES = 63;
+
+    /** Without these, a root that has just started would send 36 plain frames before it could reserve one repair. */
+    private static final int INITIAL_FRAME_COUNT = 2;
+
+    /** Bounds how long past savings count. */
+    private final int maxSavedFrameCount;
 
     @GuardedBy("this")
-    private double balanceBytes;
+    private double savedBytes;
 
-    ByteBudget(int laneCount) {
-        burstFrameCount = 2 * laneCount + 2;
+    @GuardedBy("this")
+    private double reservedBytes;
+
+    @GuardedBy("this")
+    private boolean initialized;
+
+    ByteBudget(int eventLoopCount) {
+        maxSavedFrameCount = 2 * eventLoopCount + 2;
     }
 
-    /** Returns the bytes that a request earns if it is first routed to this leaf. */
-    public static double getAllowance(int requiredBytes) {
-        return ALLOWED_RATIO * requiredBytes;
+    /** Opens the account of one attempt. Only a request's {@code firstRouting} to a partition earns bytes. */
+    public Account openAccount(boolean firstRouting) {
+        return new Account(firstRouting);
     }
 
-    public synchronized boolean canSpend(double bytes) {
-        return bytes <= Math.max(0, balanceBytes);
-    }
+    /** The bytes of one attempt, which are settled when it is closed. Only one thread accesses it. */
+    public final class Account {
+        private final boolean firstRouting;
+        private int requiredBytes;
+        private long sentBytes;
+        private double reservationBytes;
 
-    /** Like {@link #canSpend}, but allows a debt of a few frames of this size. */
-    public synchronized boolean canBorrow(double bytes) {
-        return balanceBytes - bytes >= -burstFrameCount * bytes;
-    }
+        private Account(boolean firstRouting) {
+            this.firstRouting = firstRouting;
+        }
 
-    /**
-     * Adds {@code bytes}, which may be negative. Returns the part that exceeded the limit on savings, from which a later frame of
-     * the same request may still be paid.
-     */
-    public synchronized double addBytes(double bytes, int requiredBytes) {
-        double addedBytes = Math.min(bytes, Math.max(0, (double) burstFrameCount * requiredBytes - balanceBytes));
-        balanceBytes += addedBytes;
-        return bytes - addedBytes;
+        public boolean isFirstRouting() {
+            return firstRouting;
+        }
+
+        /** Reserves further frames of {@code payloadSizes} in place of those reserved so far, if the savings suffice. */
+        public boolean tryReserveFrames(int frameRequiredBytes, long... payloadSizes) {
+            double bytes = sentBytes - getAllowance(frameRequiredBytes);
+            for (long payloadSize : payloadSizes) {
+                bytes += (double) (FRAME_HEADER_BYTES + payloadSize);
+            }
+            double addedBytes = Math.max(0, bytes) - reservationBytes;
+            synchronized (ByteBudget.this) {
+                if (!initialized) {
+                    initialized = true;
+                    savedBytes += (double) INITIAL_FRAME_COUNT * frameRequiredBytes;
+                }
+                if (addedBytes > Math.max(0, savedBytes - reservedBytes)) {
+                    return false;
+                }
+                reservedBytes += addedBytes;
+            }
+            reservationBytes += addedBytes;
+            return true;
+        }
+
+        /** A later frame has more rows inline, so its estimate of {@code frameRequiredBytes} replaces the earlier one. */
+        public void recordFrame(int payloadSize, int frameRequiredBytes) {
+            sentBytes += FRAME_HEADER_BYTES + payloadSize;
+            requiredBytes = frameRequiredBytes;
+        }
+
+        /** Call once. */
+        public void close() {
+            double netBytes = sentBytes == 0 ? 0 : getAllowance(requiredBytes) - (double) sentBytes;
+            synchronized (ByteBudget.this) {
+                // Reserved bytes do not count towards the limit, so that it does not bound the frames in flight.
+                double limitBytes = (double) maxSavedFrameCount * requiredBytes + reservedBytes;
+                savedBytes += Math.min(netBytes, Math.max(0, limitBytes - savedBytes));
+                reservedBytes -= reservationBytes;
+            }
+        }
+
+        private double getAllowance(int frameRequiredBytes) {
+            return firstRouting ? ALLOWED_RATIO * frameRequiredBytes + FRAME_HEADER_BYTES : 0;
+        }
     }
 }

@@ -16,6 +16,7 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
@@ -139,6 +140,10 @@ class ScoreApiTest extends AbstractApiTest {
                 413,
                 "TOO_LARGE",
                 "16777216 bytes");
+        assertThatThrownBy(() -> api.callScore(tooLong))
+                .isInstanceOfSatisfying(
+                        StatusRuntimeException.class,
+                        error -> assertThat(error.getTrailers().toString()).contains("grpc-retry-pushback-ms=-1"));
         // More bytes in total than the shared budget, which each failed call must therefore return.
         for (int index = 0; index <= RootMemory.MAX_BODY_BYTES / ApiLimits.MAX_BODY_BYTES; index++) {
             assertError(() -> api.callScore(tooLong), Status.Code.RESOURCE_EXHAUSTED, "16777216 bytes");

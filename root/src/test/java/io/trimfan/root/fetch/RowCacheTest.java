@@ -41,6 +41,19 @@ class RowCacheTest {
     }
 
     @Test
+    void repeatedIdGetsOneRevisionAlthoughItChangedDuringTheLookup() {
+        RowLookup lookup =
+                new RowLookup(LongStream.range(0, 500).map(index -> index % 200).toArray(), _ -> true);
+        for (int index = 0; index < 500; index++) {
+            lookup.setCachedRow(index, TestRows.createRow(index + 1, 8));
+        }
+        FetchedRows fetched = lookup.collectRows();
+        for (int index = 0; index < 500; index++) {
+            assertThat(fetched.getRevision(index)).isEqualTo(index % 200 + 1);
+        }
+    }
+
+    @Test
     void oldRowIsServedWhileItIsRefreshed() {
         lookUpRows(0, 1);
         completeFetches(7);

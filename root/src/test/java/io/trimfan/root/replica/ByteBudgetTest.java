@@ -2,61 +2,82 @@ package io.trimfan.root.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class ByteBudgetTest {
-    private static final int REQUIRED_BYTES = 1000;
-    /** With one lane, savings and debt are each limited to 4 frames. */
+    private static final int REQUIRED_BYTES = 100_000;
+    private static final int HEDGE_BYTES = 99_000;
+
+    /** Starts with savings of 2 frames, and saves at most 4. */
     private final ByteBudget budget = new ByteBudget(1);
 
     @Test
-    void onlySavingsCanBeSpent() {
-        assertThat(budget.canSpend(1)).isFalse();
-        assertThat(budget.addBytes(300, REQUIRED_BYTES)).isZero();
-        assertThat(budget.canSpend(300)).isTrue();
-        assertThat(budget.canSpend(301)).isFalse();
+    void reservedSavingsAreUnavailableUntilTheAccountCloses() {
+        ByteBudget.Account account = budget.openAccount(false);
+        assertThat(account.tryReserveFrames(REQUIRED_BYTES, HEDGE_BYTES, HEDGE_BYTES))
+                .isTrue();
+        assertThat(reserveAllHedges()).isZero();
+        assertThat(budget.openAccount(true).tryReserveFrames(REQUIRED_BYTES, REQUIRED_BYTES))
+                .isTrue();
+        assertThat(budget.openAccount(true).tryReserveFrames(REQUIRED_BYTES, 10_000, REQUIRED_BYTES))
+                .isFalse();
+        account.close();
+        assertThat(reserveAllHedges()).isEqualTo(2);
     }
 
     @Test
-    void bytesAboveSavingsLimitAreReturned() {
-        assertThat(budget.addBytes(4500, REQUIRED_BYTES)).isEqualTo(500);
-        assertThat(budget.canSpend(4001)).isFalse();
-    }
-
-    @Test
-    void smallRequestKeepsSavingsOfLargeOnes() {
-        assertThat(budget.addBytes(4000, REQUIRED_BYTES)).isZero();
-        assertThat(budget.addBytes(5, 10)).isEqualTo(5);
-        assertThat(budget.canSpend(4000)).isTrue();
-    }
-
-    @Test
-    void debtIsLimitedAndDoesNotBlockFramesWithinAllowance() {
-        assertThat(budget.addBytes(-3000, REQUIRED_BYTES)).isZero();
-        assertThat(budget.canBorrow(1000)).isTrue();
-        assertThat(budget.addBytes(-1, REQUIRED_BYTES)).isZero();
-        assertThat(budget.canBorrow(1000)).isFalse();
-        assertThat(budget.canSpend(0)).isTrue();
+    void savingsAreLimitedAndSmallRequestKeepsThem() {
+        IntStream.range(0, 100).forEach(_ -> sendSmallFrame(REQUIRED_BYTES));
+        sendSmallFrame(1000);
+        assertThat(reserveAllHedges()).isEqualTo(4);
     }
 
     @Property(tries = 50, seed = "1")
-    void callerThatSpendsAllItCanStaysWithinAllowance(@ForAll long seed) {
+    void boundHoldsWhenEveryReservedFrameIsSent(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         ByteBudget shared = new ByteBudget(random.nextInt(1, 9));
+        Deque<ByteBudget.Account> openAccounts = new ArrayDeque<>();
+        int maxRequiredBytes = 1024 << random.nextInt(8);
         double requiredTotal = 0;
         double sentTotal = 0;
-        for (int count = 0; count < 500; count++) {
-            int requiredBytes = random.nextInt(1000, 100_000);
-            double allowance = ByteBudget.getAllowance(requiredBytes);
-            double size = requiredBytes * random.nextDouble(0.9, 1.4);
-            double sentBytes = shared.canSpend(size - allowance) ? size : requiredBytes;
-            assertThat(shared.addBytes(allowance - sentBytes, requiredBytes)).isNotNegative();
-            requiredTotal += requiredBytes;
-            sentTotal += sentBytes;
+        for (int count = 0; count < 2000; count++) {
+            int requiredBytes = random.nextInt(1000, maxRequiredBytes);
+            int reuseBytes = random.nextInt(requiredBytes);
+            ByteBudget.Account account = shared.openAccount(random.nextInt(4) > 0);
+            boolean reserved = account.tryReserveFrames(requiredBytes, reuseBytes, requiredBytes);
+            if (reserved) {
+                account.recordFrame(reuseBytes, requiredBytes);
+                sentTotal += reuseBytes + ByteBudget.FRAME_HEADER_BYTES;
+            }
+            if (reserved || account.isFirstRouting()) {
+                account.recordFrame(requiredBytes, requiredBytes);
+                sentTotal += requiredBytes + ByteBudget.FRAME_HEADER_BYTES;
+            }
+            requiredTotal += account.isFirstRouting() ? requiredBytes : 0;
+            openAccounts.add(account);
+            while (openAccounts.size() > random.nextInt(30)) {
+                openAccounts.remove().close();
+            }
         }
-        assertThat(sentTotal / requiredTotal).isBetween(1.02, 1.03);
+        assertThat(sentTotal / requiredTotal).isBetween(1.02, 1.1);
+    }
+
+    private void sendSmallFrame(int requiredBytes) {
+        ByteBudget.Account account = budget.openAccount(true);
+        assertThat(account.tryReserveFrames(requiredBytes, requiredBytes / 10)).isTrue();
+        account.recordFrame(requiredBytes / 10, requiredBytes);
+        account.close();
+    }
+
+    private long reserveAllHedges() {
+        return IntStream.range(0, 100)
+                .filter(_ -> budget.openAccount(false).tryReserveFrames(REQUIRED_BYTES, HEDGE_BYTES))
+                .count();
     }
 }

@@ -48,6 +48,20 @@ class ReuseByteBoundTest {
         }
     }
 
+    /** Each root's frames evict rows that the other roots believe cached, so most reuse frames need a repair. */
+    @ParameterizedTest
+    @CsvSource({"2, 64", "2, 256", "4, 128", "8, 512"})
+    void boundHoldsWhenRootsEvictEachOthersRows(int rootCount, int leafCacheKilobytes) {
+        try (ReuseFixture fixture = new ReuseFixture(1, 5000, 16 << 20, leafCacheKilobytes << 10)) {
+            while (fixture.cluster.roots.size() < rootCount) {
+                fixture.cluster.addRoot();
+            }
+            deployVectorModel(fixture, 240);
+            assertByteBound(fixture, () -> fixture.drawCandidateIds(200), 3000L * rootCount);
+            assertThat(fixture.countMissingRowAnswers()).isPositive();
+        }
+    }
+
     /** Rows that a root has without their values change unnoticed, which would make requests start again. */
     @ParameterizedTest
     @CsvSource({"64, 26624, 20", "128, 20480, 10", "128, 36864, 20", "512, 98304, 20"})
@@ -101,6 +115,10 @@ class ReuseByteBoundTest {
     }
 
     private static void assertByteBound(ReuseFixture fixture, Supplier<long[]> candidateIds) {
+        assertByteBound(fixture, candidateIds, 5000);
+    }
+
+    private static void assertByteBound(ReuseFixture fixture, Supplier<long[]> candidateIds, long millis) {
         SimulatedCluster cluster = fixture.cluster;
         Map<String, Double> requiredBytes = new HashMap<>();
         // A hedge's answer would be counted for another leaf than the one that the request was first routed to.
@@ -109,7 +127,7 @@ class ReuseByteBoundTest {
         cluster.resultObserver = (request, result) -> request.computeRequiredBytes(result)
                 .forEach((leafId, bytes) -> requiredBytes.merge(leafId, bytes, Double::sum));
 
-        assertThat(cluster.runTraffic(5000)).isNotEmpty().allMatch(CheckedRequest::isComplete);
+        assertThat(cluster.runTraffic(millis)).isNotEmpty().allMatch(CheckedRequest::isComplete);
 
         cluster.leaves.forEach((leafId, leaf) -> {
             double receivedBytes =

@@ -123,6 +123,10 @@ final class SimulatedCluster implements AutoCloseable {
         registry.registerLeaf(new LeafEndpoint(leafId, partition, address));
     }
 
+    void addRoot() {
+        roots.add(createRoot("r" + roots.size()));
+    }
+
     void restartRoot(int index) {
         roots.get(index).process.crash();
         roots.set(index, createRoot("r" + index));
