@@ -26,13 +26,11 @@ record HedgePolicy(Conditions conditions, LeafConnection connection, long sentNa
         return getSilenceNanos(other) < getDelayNanos();
     }
 
-    /** Whether the silence is so long that it counts as a fault, which the bound on bytes leaves out. */
-    boolean allowsFailover(LeafConnection other) {
-        return getAgeNanos() >= conditions.timeoutNanos / FAILOVER_DIVISOR
-                && getSilenceNanos(connection) >= connection.getHedgeDelayNanos()
-                && !other.isEjected()
-                && !conditions.overloaded;
-    }
+    /** Whether the delay is so unusual that it counts as a fault, which the bound on bytes leaves out. */
+boolean allowsFailover(LeafConnection other) {
+long minNanos = Math.max(conditions.timeoutNanos / FAILOVER_DIVISOR, connection.getHedgeDelayNanos());
+return !conditions.overloaded && getAgeNanos() >= minNanos && (!other.isEjected() || getSilenceNanos(connection) >= minNanos);
+}
 
     private long getDelayNanos() {
         return Math.min(connection.getHedgeDelayNanos(), conditions.timeoutNanos / LATE_DIVISOR);

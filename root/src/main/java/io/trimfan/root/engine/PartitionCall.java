@@ -176,8 +176,7 @@ final class PartitionCall implements Attempt.Listener {
     }
 
     private void startAttempt(LeafConnection connection, AttemptKind kind, Announcement version, boolean untrimmed) {
-        if (!listener.prepareSend(version.signature())) {
-            failIfIdle(Reason.DEADLINE_EXCEEDED);
+        if (done) {
             return;
         }
         long startNanos = context.getNanoTime();
@@ -197,6 +196,11 @@ final class PartitionCall implements Attempt.Listener {
             if (!account.tryReserveFrames(requiredBytes, requiredBytes)) {
                 return;
             }
+        }
+        if (!listener.prepareSend(version.signature())) {
+            account.close();
+            failIfIdle(Reason.DEADLINE_EXCEEDED);
+            return;
         }
         Attempt attempt = new Attempt(context, connection, version, kind, transfer, account, this);
         attempts.add(attempt);

@@ -14,6 +14,7 @@ import io.trimfan.root.replica.ClusterView;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.transport.Frame;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a frame is plain or reuses rows, and which rows it has inline. Thread-safe. See journal/row-reuse.md. */
@@ -38,6 +39,10 @@ final class TransferPolicy {
      */
     private static final long FULL_FETCH_PERIOD_NANOS = SECONDS.toNanos(1);
 
+    /** A root's start, which is not steady state, lasts for this many requests. */
+    private static final int START_REQUEST_COUNT = 32;
+
+    private final AtomicLong requestCount = new AtomicLong();
     private final EngineSettings settings;
     private final ClusterView view;
     private final CacheMirrors mirrors;
@@ -52,6 +57,7 @@ final class TransferPolicy {
 
     /** Predicts the rows whose values a request will send. A row that it overlooks costs a second fetch. */
     ValueDemand predictDemand(int candidateCount, long nowNanos) {
+        requestCount.incrementAndGet();
         mirrors.runMaintenance(nowNanos);
         return candidateCount < MIN_REUSE_CANDIDATE_COUNT || nowNanos - lastLargeFrameNanos < FULL_FETCH_PERIOD_NANOS
                 ? ValueDemand.ALWAYS
@@ -121,6 +127,9 @@ final class TransferPolicy {
                 || minSize > MAX_HIT_RATIO * requiredBytes
                 || rows.estimateSize(rows.getKeys().getRowCount()) > MAX_MISS_RATIO * requiredBytes) {
             return null;
+        }
+        if (requestCount.get() <= START_REQUEST_COUNT) {
+            connection.getByteBudget().addInitialSavings(requiredBytes);
         }
         CacheMirror mirror = mirrors.getMirror(connection.getLeafId(), signature.getId(), nowNanos);
         BitSet unknownRows = mirror.findUnknownRows(rows.getKeys());

@@ -34,6 +34,14 @@ public final class ByteBudget {
         maxSavedFrameCount = 2 * eventLoopCount + 2;
     }
 
+    /** Adds the savings with which a root starts. Later calls have no effect. */
+    public synchronized void addInitialSavings(int requiredBytes) {
+        if (!initialized) {
+            initialized = true;
+            savedBytes += (double) INITIAL_FRAME_COUNT * requiredBytes;
+        }
+    }
+
     /** Opens the account of one attempt. Only a request's {@code firstRouting} to a partition earns bytes. */
     public Account openAccount(boolean firstRouting) {
         return new Account(firstRouting);
@@ -62,10 +70,6 @@ public final class ByteBudget {
             }
             double addedBytes = Math.max(0, bytes) - reservationBytes;
             synchronized (ByteBudget.this) {
-                if (!initialized) {
-                    initialized = true;
-                    savedBytes += (double) INITIAL_FRAME_COUNT * frameRequiredBytes;
-                }
                 if (addedBytes > Math.max(0, savedBytes - reservedBytes)) {
                     return false;
                 }

@@ -14,11 +14,14 @@ class ByteBudgetTest {
     private static final int REQUIRED_BYTES = 100_000;
     private static final int HEDGE_BYTES = 99_000;
 
-    /** Starts with savings of 2 frames, and saves at most 4. */
+    /** Saves at most 4 frames. */
     private final ByteBudget budget = new ByteBudget(1);
 
     @Test
     void reservedSavingsAreUnavailableUntilTheAccountCloses() {
+        assertThat(reserveAllHedges()).isZero();
+        budget.addInitialSavings(REQUIRED_BYTES);
+        budget.addInitialSavings(REQUIRED_BYTES);
         ByteBudget.Account account = budget.openAccount(false);
         assertThat(account.tryReserveFrames(REQUIRED_BYTES, HEDGE_BYTES, HEDGE_BYTES))
                 .isTrue();
