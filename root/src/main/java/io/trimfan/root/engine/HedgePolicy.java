@@ -27,10 +27,12 @@ record HedgePolicy(Conditions conditions, LeafConnection connection, long sentNa
     }
 
     /** Whether the delay is so unusual that it counts as a fault, which the bound on bytes leaves out. */
-boolean allowsFailover(LeafConnection other) {
-long minNanos = Math.max(conditions.timeoutNanos / FAILOVER_DIVISOR, connection.getHedgeDelayNanos());
-return !conditions.overloaded && getAgeNanos() >= minNanos && (!other.isEjected() || getSilenceNanos(connection) >= minNanos);
-}
+    boolean allowsFailover(LeafConnection other) {
+        long minNanos = Math.max(conditions.timeoutNanos / FAILOVER_DIVISOR, connection.getHedgeDelayNanos());
+        return !conditions.overloaded
+                && getAgeNanos() >= minNanos
+                && (!other.isEjected() || getSilenceNanos(connection) >= minNanos);
+    }
 
     private long getDelayNanos() {
         return Math.min(connection.getHedgeDelayNanos(), conditions.timeoutNanos / LATE_DIVISOR);
