@@ -178,7 +178,9 @@ final class FanOut implements PartitionCall.Listener {
             return;
         }
         HedgePolicy.Conditions conditions = new HedgePolicy.Conditions(
-                checkNanos, input.responseDueNanos() - startNanos, context.admission().isOverloaded());
+                checkNanos,
+                input.responseDueNanos() - startNanos,
+                context.admission().isOverloaded());
         calls.forEach(call -> call.hedgeIfLate(conditions));
     }
 
