@@ -43,7 +43,9 @@ final class ChunkPacker implements RowSink {
     private ChunkPacker(LoadSchema schema) {
         this.schema = schema;
         slotNames = schema.getSlotNames();
-        writers = schema.getLayouts().stream().map(GroupWriter::new).toList();
+        writers = schema.getLayouts().stream()
+                .map(layout -> new GroupWriter(layout, schema.getRetiredNames()))
+                .toList();
         writerBySlot = new GroupWriter[slotNames.size()];
         featureIndexBySlot = new int[slotNames.size()];
         lastRowNumberBySlot = new int[slotNames.size()];

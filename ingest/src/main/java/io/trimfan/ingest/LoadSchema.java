@@ -57,6 +57,10 @@ final class LoadSchema implements ColumnResolver {
         return layouts;
     }
 
+    Set<String> getRetiredNames() {
+        return catalog.getRetiredNames();
+    }
+
     List<String> getSlotNames() {
         return slotNames;
     }
@@ -91,6 +95,7 @@ final class LoadSchema implements ColumnResolver {
         List<String> missingNames = IntStream.range(0, slotNames.size())
                 .filter(slot -> !namesBySlot.containsKey(slot))
                 .mapToObj(slotNames::get)
+                .filter(name -> !getRetiredNames().contains(name))
                 .toList();
         if (!missingNames.isEmpty()) {
             throw invalidArgument(

@@ -3,6 +3,7 @@ package io.trimfan.leaf;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.node.VersionMeters;
@@ -23,7 +24,12 @@ public final class LeafMetrics {
     private final Map<RejectionReason, Counter> rejections = new EnumMap<>(RejectionReason.class);
     private final VersionMeters<VersionCounters> versionCounters;
 
-    private record VersionCounters(Counter requests, Counter candidates, Counter seconds) {}
+    private record VersionCounters(
+            Counter requests,
+            Counter candidates,
+            Counter seconds,
+            MeterProvider<Counter> sampledStrings,
+            MeterProvider<Counter> unseenStrings) {}
 
     public LeafMetrics(MeterRegistry registry) {
         receivedBytes = registry.counter("trimfan.leaf.received.bytes");
@@ -39,7 +45,13 @@ public final class LeafMetrics {
                 tags -> new VersionCounters(
                         registry.counter("trimfan.leaf.scored.requests", tags),
                         registry.counter("trimfan.leaf.scored.candidates", tags),
-                        registry.counter("trimfan.leaf.scoring.seconds", tags)));
+                        registry.counter("trimfan.leaf.scoring.seconds", tags),
+                        Counter.builder("trimfan.leaf.sampled.strings")
+                                .tags(tags)
+                                .withRegistry(registry),
+                        Counter.builder("trimfan.leaf.unseen.strings")
+                                .tags(tags)
+                                .withRegistry(registry)));
     }
 
     void recordFrame(Message message, int frameLength) {
@@ -54,6 +66,12 @@ public final class LeafMetrics {
         counters.requests.increment();
         counters.candidates.increment(rowCount);
         counters.seconds.increment(elapsedNanos / 1e9);
+    }
+
+    void recordStrings(ModelVersion name, String featureName, int stringCount, int unseenCount) {
+        VersionCounters counters = versionCounters.getMeters(name.model(), name.version());
+        counters.sampledStrings.withTag("feature", featureName).increment(stringCount);
+        counters.unseenStrings.withTag("feature", featureName).increment(unseenCount);
     }
 
     void recordRejection(RejectionReason reason) {

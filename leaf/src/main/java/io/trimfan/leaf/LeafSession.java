@@ -192,7 +192,7 @@ public final class LeafSession implements LinkListener {
                 }
             }
         }
-        float[] scores = model.scorePayload(payloadSignature, columns, request.rowCount());
+        float[] scores = model.scorePayload(payloadSignature, columns, request.rowCount(), metrics, startNanos);
         ModelVersion name = model.getName();
         metrics.recordScores(name, scores.length, getNanoTime() - startNanos);
         return new ScoreReply(

@@ -11,6 +11,7 @@ import io.trimfan.model.Model;
 import io.trimfan.model.importer.ModelImporter;
 import io.trimfan.model.vector.BatchScorer;
 import io.trimfan.model.vector.CompiledModel;
+import io.trimfan.model.vector.UnseenStringCounter;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
 import java.lang.foreign.MemorySegment;
@@ -20,9 +21,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A model version that is ready to score. Thread-safe: each thread gets its own scorer and scratch memory. */
 public final class LoadedModel {
+    /** Counting looks up each string a second time, so a busy thread counts only a sample of its batches. */
+    private static final long STRING_COUNT_INTERVAL_NANOS = 10_000_000;
+
     private static final AtomicInteger lastVersionId = new AtomicInteger(Message.ANY_VERSION);
 
     private final ModelVersion name;
+    private final UnseenStringCounter stringCounter;
     private final Announcement announcement;
     private final Signature signature;
     private final CompiledModel compiledModel;
@@ -34,6 +39,7 @@ public final class LoadedModel {
         signature = model.getSignature();
         announcement = new Announcement(lastVersionId.incrementAndGet(), name.model(), name.version(), signature);
         compiledModel = CompiledModel.compile(model);
+        stringCounter = new UnseenStringCounter(model);
     }
 
     /** Imports {@code artifact}, and derives its signature again rather than trusting the published one. */
@@ -77,12 +83,19 @@ public final class LoadedModel {
     }
 
     /** Validates and scores a payload laid out by {@code payloadSignature}, which must contain the model's. */
-    float[] scorePayload(Signature payloadSignature, MemorySegment payload, int rowCount) {
+    float[] scorePayload(
+            Signature payloadSignature, MemorySegment payload, int rowCount, LeafMetrics metrics, long nowNanos) {
         ThreadScorer threadScorer = scorers.computeIfAbsent(Thread.currentThread(), _ -> new ThreadScorer());
         ColumnBatch batch = threadScorer.selectBatch(payloadSignature);
         batch.wrap(payload, rowCount);
         float[] scores = new float[rowCount];
         threadScorer.scorer.scoreBatch(batch, scores);
+        if (stringCounter.hasStringFeatures() && threadScorer.claimInterval(nowNanos / STRING_COUNT_INTERVAL_NANOS)) {
+            stringCounter.countStrings(
+                    batch,
+                    (feature, stringCount, unseenCount) ->
+                            metrics.recordStrings(name, feature, stringCount, unseenCount));
+        }
         return scores;
     }
 
@@ -91,6 +104,14 @@ public final class LoadedModel {
         private final ColumnBatch trimmedBatch = new ColumnBatch(signature, signature);
         private Signature unionSignature = signature;
         private ColumnBatch unionBatch = trimmedBatch;
+        private long countedIntervalNumber = Long.MIN_VALUE;
+
+        /** Returns true for the first batch of each interval. */
+        boolean claimInterval(long intervalNumber) {
+            boolean isFirst = intervalNumber != countedIntervalNumber;
+            countedIntervalNumber = intervalNumber;
+            return isFirst;
+        }
 
         ColumnBatch selectBatch(Signature payloadSignature) {
             if (payloadSignature.equals(signature)) {

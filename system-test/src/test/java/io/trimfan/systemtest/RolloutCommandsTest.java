@@ -105,6 +105,7 @@ class RolloutCommandsTest {
         cluster.tryCommand("rollout", "start", "click", "--version=likes", "--percent=50")
                 .assertFailure("group 'social' is not backfilled: 1 of 2");
         cluster.tryCommand("model", "deploy", "click", "--version=likes").assertFailure("--force");
+        cluster.tryCommand("rollout", "rollback", "click", "--to=likes").assertFailure("not a rollback target");
         assertThat(cluster.runCommand("model", "deploy", "click", "--version=likes", "--force", "--dry-run")
                         .stdout())
                 .contains("+ likes", "- ctr", "candidate: 4.0 -> 8.0 (+4.0)");
@@ -113,6 +114,45 @@ class RolloutCommandsTest {
         loadLikes(18);
         cluster.runCommand("rollout", "start", "click", "--version=likes", "--percent=50");
         assertThat(readLeafVersions()).containsExactly("likes", "1");
+    }
+
+    @Test
+    void retiredFeaturesNeedNotBeWritten() {
+        cluster.runCommand("catalog", "apply", cluster.writeFile("legacy.json", """
+                {"features":[{"name":"kept","scope":"user","type":"int32","group":"legacy"},
+                             {"name":"old_count","scope":"user","type":"int32","group":"legacy"},
+                             {"name":"old_text","scope":"user","type":"string","group":"legacy"},
+                             {"name":"old_vector","scope":"user","type":"float32","dimension":2,"group":"legacy"}]}"""));
+        Path rows = cluster.writeFile("legacy.csv", "id,kept,old_count\n42,5,");
+        cluster.tryCommand("features", "load", "--scope=user", "--group=legacy", rows)
+                .assertFailure("old_text");
+
+        cluster.runCommand("catalog", "retire", "old_count", "old_text", "old_vector");
+        cluster.runCommand("features", "load", "--scope=user", "--group=legacy", rows);
+        assertThat(cluster.runCommand("features", "get", "42", "--scope=user", "--json")
+                        .parseJson()
+                        .findValue("kept")
+                        .asInt())
+                .isEqualTo(5);
+
+        cluster.tryCommand("catalog", "retire", "--undo", "old_count").assertFailure("holds zeros");
+        cluster.runCommand("catalog", "retire", "--undo", "--reloaded", "old_count");
+        cluster.tryCommand("features", "load", "--scope=user", "--group=legacy", rows)
+                .assertFailure("old_count");
+    }
+
+    @Test
+    void catalogFileMayHoldOnlyAColdStartRow() {
+        cluster.runCommand("catalog", "apply", cluster.writeFile("visits.json", """
+                {"features":[{"name":"visits","scope":"user","type":"int32","group":"activity"}]}"""));
+        cluster.runCommand("catalog", "apply", cluster.writeFile("cold.json", """
+                {"cold_start":[{"scope":"user","group":"activity","values":{"visits":7}}]}"""));
+        assertThat(cluster.runCommand("catalog", "list", "--json")
+                        .parseJson()
+                        .get("cold_start")
+                        .findValue("visits")
+                        .asInt())
+                .isEqualTo(7);
     }
 
     @Test

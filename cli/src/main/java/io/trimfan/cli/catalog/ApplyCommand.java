@@ -16,11 +16,14 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "apply", description = "Add feature groups. Existing features and groups cannot change.")
+@Command(
+        name = "apply",
+        description =
+                "Add feature groups, cold-start rows and default TTLs. Existing features and groups cannot change.")
 final class ApplyCommand implements Callable<Integer> {
     private record Result(List<String> addedFeatures, int featureCount) {}
 
-    @Parameters(paramLabel = "FILE", description = "A catalog file with new groups, or with all groups.")
+    @Parameters(paramLabel = "FILE", description = "A catalog file with the additions, or with everything.")
     private Path file;
 
     @Mixin
@@ -31,10 +34,11 @@ final class ApplyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Catalog additions = Catalog.parse(Files.readAllBytes(file));
+        byte[] json = Files.readAllBytes(file);
         try (RegistryClient client = cluster.connectRegistry()) {
             CatalogAdmin admin = new CatalogAdmin(client);
             Catalog previous = admin.getCatalog();
+            Catalog additions = previous.parseAdditions(json);
             int featureCount = admin.applyCatalog(additions).getFeatures().size();
             List<String> addedFeatures = additions.getFeatures().stream()
                     .map(Feature::name)

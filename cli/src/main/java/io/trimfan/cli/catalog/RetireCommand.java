@@ -2,6 +2,10 @@ package io.trimfan.cli.catalog;
 
 import io.trimfan.cli.ClusterOption;
 import io.trimfan.cli.OutputOption;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Feature;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;
 import java.util.List;
@@ -21,6 +25,11 @@ final class RetireCommand implements Runnable {
     @Option(names = "--undo", description = "Allow models to read the features again.")
     private boolean undo;
 
+    @Option(
+            names = "--reloaded",
+            description = "With --undo: confirm that every stored row has real values of the features.")
+    private boolean reloaded;
+
     @Mixin
     private ClusterOption cluster;
 
@@ -30,10 +39,30 @@ final class RetireCommand implements Runnable {
     @Override
     public void run() {
         try (RegistryClient client = cluster.connectRegistry()) {
-            new CatalogAdmin(client).setRetired(features, !undo);
+            CatalogAdmin admin = new CatalogAdmin(client);
+            if (undo && !reloaded) {
+                checkNoPlaceholders(admin.getCatalog());
+            }
+            admin.setRetired(features, !undo);
         }
         output.printResult(
                 Map.of(undo ? "restored" : "retired", features),
                 () -> output.printLine("%s %s.", undo ? "Restored" : "Retired", String.join(", ", features)));
+    }
+
+    private void checkNoPlaceholders(Catalog catalog) {
+        for (String name : features) {
+            Feature feature = catalog.findFeature(name);
+            if (feature != null
+                    && feature.scope().isStored()
+                    && !feature.nullable()
+                    && catalog.getRetiredNames().contains(name)) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "feature '%s' is not nullable, so a row that was written without it while it was retired holds zeros; write such rows"
+                                + " again, then pass --reloaded",
+                        name);
+            }
+        }
     }
 }

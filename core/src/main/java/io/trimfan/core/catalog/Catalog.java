@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Every feature that a cluster knows. Immutable; {@link #merge} only ever adds whole groups. */
@@ -28,7 +29,10 @@ public final class Catalog {
             List<ColdStartRow.Document> coldStart,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-            Map<Scope, String> implicitGroups) {}
+            Map<Scope, String> implicitGroups,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+            List<GroupExpiry.Document> expiry) {}
 
     private final Signature unionSignature;
     private final List<FeatureGroup> groups;
@@ -37,34 +41,88 @@ public final class Catalog {
     /** For scopes with several groups; see {@link #findImplicitGroup}. */
     private final Map<Scope, String> implicitGroupNames;
 
-    private Catalog(Signature unionSignature, List<ColdStartRow> coldStartRows, Map<Scope, String> implicitGroupNames) {
+    private final List<GroupExpiry> expiries;
+    private final Set<String> retiredNames;
+
+    private Catalog(
+            Signature unionSignature,
+            List<ColdStartRow> coldStartRows,
+            Map<Scope, String> implicitGroupNames,
+            List<GroupExpiry> expiries,
+            Set<String> retiredNames) {
         this.implicitGroupNames = implicitGroupNames;
         this.coldStartRows = coldStartRows;
         this.unionSignature = unionSignature;
+        this.expiries = expiries;
+        this.retiredNames = retiredNames;
         groups = unionSignature.getGroups();
     }
 
     public static Catalog of(Collection<Feature> features) {
-        return new Catalog(Signature.of(features), List.of(), Map.of());
+        return new Catalog(Signature.of(features), List.of(), Map.of(), List.of(), Set.of());
     }
 
     public static Catalog parse(byte[] json) {
-        Document document = Json.parse(json, Document.class, "catalog");
-        List<Feature> features = document.features();
-        if (features == null || features.contains(null)) {
-            throw invalidArgument("catalog requires the key 'features' with an array of feature definitions");
-        }
-        Catalog catalog = of(features).withImplicitGroups(requireNonNullElse(document.implicitGroups(), Map.of()));
-        List<ColdStartRow.Document> rows = requireNonNullElse(document.coldStart(), List.of());
-        return catalog.withColdStartRows(
-                rows.stream().map(row -> ColdStartRow.parse(row, catalog)).toList());
+        return EMPTY.parseAdditions(json);
     }
 
+    /** Parses an argument of {@link #merge}. The file may refer to this catalog's groups without defining them again. */
+    public Catalog parseAdditions(byte[] json) {
+        Document document = Json.parse(json, Document.class, "catalog");
+        List<Feature> features = new ArrayList<>(requireNonNullElse(document.features(), List.of()));
+        if (features.contains(null) || document.equals(new Document(null, null, null, null))) {
+            throw invalidArgument("catalog requires the key 'features' with an array of feature definitions");
+        }
+        Catalog defined = of(features);
+        groups.stream()
+                .filter(group -> defined.findGroup(group.scope(), group.name()) == null)
+                .flatMap(group -> group.features().stream())
+                .filter(feature -> defined.findFeature(feature.name()) == null)
+                .forEach(features::add);
+        Catalog catalog = of(features).withImplicitGroups(requireNonNullElse(document.implicitGroups(), Map.of()));
+        List<ColdStartRow.Document> rows = requireNonNullElse(document.coldStart(), List.of());
+        List<GroupExpiry.Document> entries = requireNonNullElse(document.expiry(), List.of());
+        return catalog.withColdStartRows(rows.stream()
+                        .map(row -> ColdStartRow.parse(row, catalog))
+                        .toList())
+                .withExpiries(entries.stream()
+                        .map(entry -> GroupExpiry.parse(entry, catalog))
+                        .toList());
+    }
+
+    /** Omits which features are retired, which the registry stores separately. */
     public byte[] toJson() {
         return Json.toBytes(new Document(
                 getFeatures(),
                 coldStartRows.stream().map(ColdStartRow::toDocument).toList(),
-                implicitGroupNames));
+                implicitGroupNames,
+                expiries.stream().map(GroupExpiry::toDocument).toList()));
+    }
+
+    /** Returns the features that no model may read, and that a write may therefore omit. */
+    public Set<String> getRetiredNames() {
+        return retiredNames;
+    }
+
+    public Catalog withRetiredNames(Collection<String> names) {
+        return new Catalog(unionSignature, coldStartRows, implicitGroupNames, expiries, Set.copyOf(names));
+    }
+
+    /** Returns the TTL of a write that sets none, or 0 if it does not expire. */
+    public long getDefaultTtlSeconds(FeatureGroup group) {
+        return expiries.stream()
+                .filter(expiry -> expiry.group().equals(group))
+                .mapToLong(GroupExpiry::ttlSeconds)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** A default may change, because it affects only later writes. */
+    private Catalog withExpiries(List<GroupExpiry> changes) {
+        Map<FeatureGroup, GroupExpiry> merged = new LinkedHashMap<>();
+        Iterables.concat(expiries, changes).forEach(expiry -> merged.put(expiry.group(), expiry));
+        return new Catalog(
+                unionSignature, coldStartRows, implicitGroupNames, List.copyOf(merged.values()), retiredNames);
     }
 
     /** Returns the signature of an untrimmed payload. */
@@ -138,7 +196,7 @@ public final class Catalog {
                 retainedNames.put(scope, name);
             }
         });
-        return new Catalog(unionSignature, coldStartRows, retainedNames);
+        return new Catalog(unionSignature, coldStartRows, retainedNames, expiries, retiredNames);
     }
 
     private Map<Scope, String> mergeImplicitGroups(Catalog additions) {
@@ -192,10 +250,10 @@ public final class Catalog {
                         group.name());
             }
         }
-        return new Catalog(unionSignature, List.copyOf(merged.values()), implicitGroupNames);
+        return new Catalog(unionSignature, List.copyOf(merged.values()), implicitGroupNames, expiries, retiredNames);
     }
 
-    /** Returns this catalog plus the new groups and cold-start rows of {@code additions}. Refuses any other change. */
+    /** Returns this catalog plus the new groups, cold-start rows and default TTLs of {@code additions}. Refuses any other change. */
     public Catalog merge(Catalog additions) {
         List<Feature> merged = new ArrayList<>(getFeatures());
         for (Feature feature : additions.getFeatures()) {
@@ -233,6 +291,9 @@ public final class Catalog {
         return of(merged)
                 .withImplicitGroups(mergeImplicitGroups(additions))
                 .withColdStartRows(coldStartRows)
-                .withColdStartRows(additions.coldStartRows);
+                .withColdStartRows(additions.coldStartRows)
+                .withExpiries(expiries)
+                .withExpiries(additions.expiries)
+                .withRetiredNames(retiredNames);
     }
 }

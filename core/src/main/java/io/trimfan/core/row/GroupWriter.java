@@ -8,6 +8,8 @@ import io.trimfan.core.row.GroupLayout.SparseSection;
 import io.trimfan.core.value.ElementCodec;
 import io.trimfan.core.value.FeatureValue;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Packs rows of one group, allocating only the result. Set features in any order by their index in the layout, then
@@ -21,11 +23,20 @@ public final class GroupWriter {
     private final boolean[] required;
     private final boolean[] missing;
     private final boolean[] noneMissing;
+    private final int[] retiredIndexes;
 
     // Where a vector, list or string is staged: the prefix, or its own array if it belongs to the variable section.
     private final byte[][] buffers;
 
     public GroupWriter(GroupLayout layout) {
+        this(layout, Set.of());
+    }
+
+    /**
+     * A feature in {@code retiredNames} may be omitted or null although it is not nullable. The layout has no way to express
+     * that, so the row gets zeros or an empty value, which no model may read.
+     */
+    public GroupWriter(GroupLayout layout, Set<String> retiredNames) {
         this.layout = layout;
         features = layout.features;
         prefix = new byte[layout.prefixSize];
@@ -37,6 +48,9 @@ public final class GroupWriter {
             required[index] = !features[index].nullable();
             buffers[index] = GroupLayout.isFixed(features[index]) ? prefix : empty;
         }
+        retiredIndexes = IntStream.range(0, features.length)
+                .filter(index -> required[index] && retiredNames.contains(features[index].name()))
+                .toArray();
         missing = required.clone();
         noneMissing = new boolean[features.length];
     }
@@ -46,6 +60,10 @@ public final class GroupWriter {
     }
 
     public void setNull(int featureIndex) {
+        if (Arrays.binarySearch(retiredIndexes, featureIndex) >= 0) {
+            setPlaceholder(featureIndex);
+            return;
+        }
         ElementCodec.checkNullable(features[featureIndex]);
         Bytes.clearBit(prefix, layout.presenceBits[featureIndex]);
     }
@@ -99,10 +117,12 @@ public final class GroupWriter {
 
     public void setValue(int featureIndex, FeatureValue value) {
         Feature feature = features[featureIndex];
-        value.checkAssignableTo(feature);
         if (value.isNull()) {
             setNull(featureIndex);
-        } else if (feature.isScalar()) {
+            return;
+        }
+        value.checkAssignableTo(feature);
+        if (feature.isScalar()) {
             setScalar(featureIndex, value.getEncoded(0));
         } else {
             int start = reserveElements(featureIndex, value.getLength());
@@ -116,6 +136,11 @@ public final class GroupWriter {
      */
     public PackedGroup finish() {
         try {
+            for (int index : retiredIndexes) {
+                if (missing[index]) {
+                    setPlaceholder(index);
+                }
+            }
             int missingIndex = Arrays.mismatch(missing, noneMissing);
             if (missingIndex >= 0) {
                 throw invalidArgument("feature '%s' is missing, and is not nullable", features[missingIndex].name());
@@ -130,6 +155,12 @@ public final class GroupWriter {
     public void reset() {
         Arrays.fill(prefix, 0, layout.presenceSize, (byte) 0);
         System.arraycopy(required, 0, missing, 0, missing.length);
+    }
+
+    private void setPlaceholder(int featureIndex) {
+        Feature feature = features[featureIndex];
+        int length = feature.isVariableLength() ? 0 : Math.max(1, feature.dimension());
+        setValue(featureIndex, FeatureValue.ofEncoded(feature, length, _ -> 0));
     }
 
     private void setScalar(int featureIndex, long element) {

@@ -38,7 +38,10 @@ public sealed class RecordReader permits Transaction {
 
     public Catalog getCatalog() {
         CatalogRecord record = findCatalogRecord();
-        return record == null ? Catalog.EMPTY : Catalog.parse(BlobStore.readBlob(znodes, record.content()));
+        return record == null
+                ? Catalog.EMPTY
+                : Catalog.parse(BlobStore.readBlob(znodes, record.content()))
+                        .withRetiredNames(record.retiredFeatures());
     }
 
     public List<String> listRetiredFeatures() {

@@ -75,6 +75,10 @@ class StringCategoryRolloutTest {
             assertThat(cluster.readMetric("p0-0", "trimfan_leaf_reused_rows_total") > 0)
                     .as("a leaf on loopback reused rows with --row-reuse=%s", rowReuse)
                     .isEqualTo(rowReuse.equals("on"));
+            assertThat(cluster.readMetric("p0-0", "trimfan_leaf_unseen_strings_total", "media_type", library))
+                    .isPositive()
+                    .isLessThan(
+                            cluster.readMetric("p0-0", "trimfan_leaf_sampled_strings_total", "media_type", library));
             cluster.runCommand("rollout", "rollback", "feed");
             assertScores(stable, stable);
         }
