@@ -1,7 +1,7 @@
 package io.trimfan.ingest;
 
 import static io.trimfan.core.catalog.Scope.CANDIDATE;
-import static io.trimfan.store.StoreFutures.awaitResult;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;

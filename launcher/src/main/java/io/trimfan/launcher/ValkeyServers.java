@@ -6,7 +6,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterSpec.Security;
 import io.trimfan.launcher.store.StoreNode;
 import io.trimfan.node.TlsFiles;
-import io.trimfan.store.StorePassword;
+import io.trimfan.store.backend.StorePassword;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;

@@ -16,7 +16,7 @@ import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.root.warmup.RootWarmUp;
 import io.trimfan.store.FeatureStore;
-import io.trimfan.store.ShardState;
+import io.trimfan.store.backend.ShardState;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.NettyConnector;
 import io.trimfan.transport.netty.SenderPool;

@@ -1,7 +1,7 @@
 package io.trimfan.store;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
-import static io.trimfan.store.StoreFutures.startOperation;
+import static io.trimfan.store.backend.StoreFutures.startOperation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.trimfan.core.TrimfanException;
@@ -11,8 +11,14 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
-import io.trimfan.store.StoreBackend.Commit;
-import io.trimfan.store.StoreBackend.EncodedFetch;
+import io.trimfan.store.backend.ChangeWriter;
+import io.trimfan.store.backend.LayoutCache;
+import io.trimfan.store.backend.RowChange;
+import io.trimfan.store.backend.ShardState;
+import io.trimfan.store.backend.StoreBackend;
+import io.trimfan.store.backend.StoreBackend.Commit;
+import io.trimfan.store.backend.StoreBackend.EncodedFetch;
+import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.security.SecureRandom;
@@ -95,7 +101,13 @@ final class BackedFeatureStore implements FeatureStore {
         int rowCount = writes.size();
         long firstRevision = random.nextLong(1, Long.MAX_VALUE - rowCount);
         CompletableFuture<Commit> applied = submitChanges(
-                scope, rowCount, index -> RowChange.ofWrite(scope, writes.get(index), firstRevision + index));
+                scope,
+                rowCount,
+                index -> RowChange.ofWrite(
+                        scope,
+                        writes.get(index).id(),
+                        firstRevision + index,
+                        writes.get(index).groups()));
         return new PendingWrite(
                 firstRevision,
                 applied,

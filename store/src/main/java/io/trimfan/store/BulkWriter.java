@@ -2,6 +2,8 @@ package io.trimfan.store;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.store.backend.RowChange;
+import io.trimfan.store.backend.StoreFutures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;

@@ -1,4 +1,4 @@
-/** The feature store interface, and its SQLite and Valkey or Redis backends. */
+/** The feature store's interface, over any backend. */
 @NullMarked
 package io.trimfan.store;
 

@@ -2,7 +2,7 @@ package io.trimfan.store;
 
 import static io.trimfan.core.catalog.Scope.CANDIDATE;
 import static io.trimfan.core.catalog.Scope.USER;
-import static io.trimfan.store.StoreFutures.awaitResult;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,12 +31,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The behavior that every backend must have. */
-abstract class FeatureStoreContract {
-    String uri;
-    FeatureStore store;
+public abstract class FeatureStoreContract {
+    public String uri;
+    public FeatureStore store;
 
     /** Returns the URI of an empty store. */
-    abstract String createStore() throws Exception;
+    protected abstract String createStore() throws Exception;
 
     @BeforeEach
     void openStore() throws Exception {
@@ -51,23 +51,23 @@ abstract class FeatureStoreContract {
         }
     }
 
-    static PackedGroup createGroup(String name, long... values) {
+    public static PackedGroup createGroup(String name, long... values) {
         return packValues(
                 Feature.of(name + "_ids", CANDIDATE, ValueType.INT64).asList().withGroup(name), values);
     }
 
-    static PackedGroup packValues(Feature feature, long... values) {
+    public static PackedGroup packValues(Feature feature, long... values) {
         GroupLayout layout = GroupLayout.of(new FeatureGroup(feature.scope(), feature.group(), List.of(feature)));
         return PackedGroup.of(layout, Map.of(feature.name(), FeatureValue.ofLongs(feature, values)));
     }
 
-    static List<EntityWrite> createWrites(long firstId, int rowCount, PackedGroup... groups) {
+    public static List<EntityWrite> createWrites(long firstId, int rowCount, PackedGroup... groups) {
         return LongStream.range(0, rowCount)
                 .mapToObj(offset -> new EntityWrite(firstId + offset, List.of(groups)))
                 .toList();
     }
 
-    static void assertFailure(CompletableFuture<?> operation, Code expectedCode, String expectedText) {
+    public static void assertFailure(CompletableFuture<?> operation, Code expectedCode, String expectedText) {
         assertThatThrownBy(operation::join)
                 .cause()
                 .hasMessageContaining(expectedText)
@@ -76,15 +76,15 @@ abstract class FeatureStoreContract {
                         failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
     }
 
-    long writeRow(long id, PackedGroup... groups) {
+    public long writeRow(long id, PackedGroup... groups) {
         return awaitResult(store.writeRows(CANDIDATE, createWrites(id, 1, groups)))[0];
     }
 
-    Row fetchRow(long id) {
+    public Row fetchRow(long id) {
         return fetchRow(store, id);
     }
 
-    static Row fetchRow(FeatureStore source, long id) {
+    public static Row fetchRow(FeatureStore source, long id) {
         return awaitResult(source.fetchRows(CANDIDATE, new long[] {id}))[0];
     }
 

@@ -4,6 +4,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.store.feed.ChangeListener;
+import io.trimfan.store.valkey.ValkeyKeys;
+import io.trimfan.store.valkey.ValkeyServer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Records a change feed, and tells what it has proven about a candidate. */
-final class RecordingListener implements ChangeListener {
+public final class RecordingListener implements ChangeListener {
     private record Proof(BitSet slots, long fromNanos, long toNanos) {}
 
     private final Map<Scope, Set<Long>> changedIds =
@@ -39,16 +41,16 @@ final class RecordingListener implements ChangeListener {
         rollbackCount++;
     }
 
-    synchronized Set<Long> getChangedIds(Scope scope) {
+    public synchronized Set<Long> getChangedIds(Scope scope) {
         return Set.copyOf(changedIds.get(scope));
     }
 
-    synchronized int getRollbackCount() {
+    public synchronized int getRollbackCount() {
         return rollbackCount;
     }
 
     /** Waits for a proof of the candidate's slot that reaches the present, and returns a time that it covers. */
-    long awaitProof(long id) {
+    public long awaitProof(long id) {
         long nowNanos = System.nanoTime();
         return await().atMost(ValkeyServer.TIMEOUT)
                 .pollInterval(Duration.ofMillis(20))
@@ -58,7 +60,7 @@ final class RecordingListener implements ChangeListener {
     }
 
     /** Whether the proofs for the candidate's slot leave no gap between the two times. */
-    boolean isCovered(long id, long fromNanos, long toNanos) {
+    public boolean isCovered(long id, long fromNanos, long toNanos) {
         long reachedNanos = fromNanos;
         for (Proof proof : listProofs(id)) {
             if (proof.fromNanos <= reachedNanos) {
@@ -68,7 +70,7 @@ final class RecordingListener implements ChangeListener {
         return reachedNanos >= toNanos;
     }
 
-    void awaitCoverage(long id, long fromNanos) {
+    public void awaitCoverage(long id, long fromNanos) {
         long nowNanos = System.nanoTime();
         await().atMost(ValkeyServer.TIMEOUT).until(() -> isCovered(id, fromNanos, nowNanos));
     }

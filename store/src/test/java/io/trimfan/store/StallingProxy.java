@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A TCP proxy that forwards nothing more on the first connection that carries {@code trigger}. */
-final class StallingProxy implements AutoCloseable {
+public final class StallingProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
     private final AtomicBoolean stalled = new AtomicBoolean();
     private final String trigger;
@@ -19,31 +19,31 @@ final class StallingProxy implements AutoCloseable {
     private volatile boolean stalledConnectionClosed;
     private volatile int serverPort;
 
-    StallingProxy(int serverPort, String trigger) throws IOException {
+    public StallingProxy(int serverPort, String trigger) throws IOException {
         this.trigger = trigger;
         this.serverPort = serverPort;
         Thread.startVirtualThread(this::acceptConnections);
     }
 
-    int getPort() {
+    public int getPort() {
         return listener.getLocalPort();
     }
 
     /** Affects only new connections, as when a Service or a DNS name moves. */
-    void setServerPort(int serverPort) {
+    public void setServerPort(int serverPort) {
         this.serverPort = serverPort;
     }
 
-    boolean hasStalled() {
+    public boolean hasStalled() {
         return stalled.get();
     }
 
-    boolean isStalledConnectionClosed() {
+    public boolean isStalledConnectionClosed() {
         return stalledConnectionClosed;
     }
 
     /** Counts the trigger on the connections that were accepted after the stall began. */
-    int getLaterTriggerCount() {
+    public int getLaterTriggerCount() {
         return laterTriggerCount.get();
     }
 

@@ -1,6 +1,6 @@
 package io.trimfan.cli.features;
 
-import static io.trimfan.store.StoreFutures.awaitResult;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
 
 import io.trimfan.cli.OutputOption;
 import io.trimfan.store.FeatureStore;

@@ -8,7 +8,7 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.store.FeatureStore;
-import io.trimfan.store.StoreFutures;
+import io.trimfan.store.backend.StoreFutures;
 import java.util.List;
 import java.util.Map;
 

@@ -4,7 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.net.HostAndPort;
 import io.trimfan.cli.OutputOption;
-import io.trimfan.store.StoreAdmin;
+import io.trimfan.store.valkey.StoreAdmin;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;

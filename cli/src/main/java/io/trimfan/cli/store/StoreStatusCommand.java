@@ -1,7 +1,7 @@
 package io.trimfan.cli.store;
 
 import io.trimfan.cli.OutputOption;
-import io.trimfan.store.StoreAdmin;
+import io.trimfan.store.valkey.StoreAdmin;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;

@@ -1,7 +1,7 @@
 package io.trimfan.cli.store;
 
 import io.trimfan.cli.ClusterOption;
-import io.trimfan.store.StoreAdmin;
+import io.trimfan.store.valkey.StoreAdmin;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.trimfan.node.TlsFiles;
-import io.trimfan.store.NodeGuard;
+import io.trimfan.store.valkey.NodeGuard;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

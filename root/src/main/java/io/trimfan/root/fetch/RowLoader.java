@@ -10,7 +10,7 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import io.trimfan.root.fetch.CacheEntry.State;
-import io.trimfan.store.ValkeyKeys;
+import io.trimfan.store.valkey.ValkeyKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.trimfan.systemtest.store;
 
 import static io.trimfan.core.catalog.Scope.CANDIDATE;
-import static io.trimfan.store.StoreFutures.awaitResult;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static io.trimfan.systemtest.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,8 +14,8 @@ import io.lettuce.core.MigrateArgs;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.api.sync.RedisCommands;
-import io.trimfan.store.NodeGuard;
-import io.trimfan.store.ValkeyKeys;
+import io.trimfan.store.valkey.NodeGuard;
+import io.trimfan.store.valkey.ValkeyKeys;
 import io.trimfan.systemtest.Cli;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.trimfan.systemtest.store;
 
 import static io.trimfan.core.catalog.Scope.CANDIDATE;
-import static io.trimfan.store.StoreFutures.awaitResult;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static io.trimfan.systemtest.TestCluster.TIMEOUT;
 import static org.awaitility.Awaitility.await;
 

@@ -1,0 +1,15 @@
+package io.trimfan.store.backend;
+
+import io.trimfan.store.backend.StoreBackend.Commit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Applies the changes of each entity in submission order, each after the layouts that it uses. Thread-safe. */
+public interface ChangeWriter extends AutoCloseable {
+    /** Completes when readers can see {@code changes}. Never blocks, and throws if too much is queued. */
+    CompletableFuture<Commit> submitChanges(List<RowChange> changes);
+
+    /** Applies the queued changes, and stops. */
+    @Override
+    void close();
+}

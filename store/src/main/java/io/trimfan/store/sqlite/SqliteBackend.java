@@ -1,0 +1,172 @@
+package io.trimfan.store.sqlite;
+
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.io.MoreFiles;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.row.RowFormat;
+import io.trimfan.store.backend.ChangeWriter;
+import io.trimfan.store.backend.LayoutCache;
+import io.trimfan.store.backend.RowChange;
+import io.trimfan.store.backend.ShardState;
+import io.trimfan.store.backend.StoreBackend;
+import io.trimfan.store.backend.WriteQueue;
+import io.trimfan.store.feed.ChangeListener;
+import io.trimfan.store.feed.FeedThread;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** A SQLite file that the processes of one machine share. In WAL mode, readers never wait for a writer. */
+public final class SqliteBackend implements StoreBackend {
+    private static final int READER_COUNT = 4;
+    private static final int MAX_QUEUED_READS = 1024;
+
+    private interface Query<T> {
+        T execute(SqliteConnection connection) throws SQLException;
+    }
+
+    private final Path file;
+    private final SqliteConnection writeConnection;
+    private final Queue<SqliteConnection> idleReadConnections;
+    private final ExecutorService readExecutor = new ThreadPoolExecutor(
+            READER_COUNT,
+            READER_COUNT,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_READS),
+            Thread.ofPlatform().name("store-reader-", 0).daemon().factory(),
+            (_, _) -> {
+                throw new TrimfanException(
+                        Code.UNAVAILABLE, "the feature store is closed or has %d reads queued", MAX_QUEUED_READS);
+            });
+
+    private SqliteBackend(Path file, Queue<SqliteConnection> connections) {
+        this.file = file;
+        writeConnection = connections.remove();
+        idleReadConnections = connections;
+    }
+
+    /** Opens {@code file}, and creates it if necessary. */
+    public static SqliteBackend open(Path file) {
+        Queue<SqliteConnection> connections = new ConcurrentLinkedQueue<>();
+        try {
+            MoreFiles.createParentDirectories(file);
+            while (connections.size() < READER_COUNT + 1) {
+                connections.add(SqliteConnection.open(file));
+            }
+            return new SqliteBackend(file, connections);
+        } catch (IOException | SQLException e) {
+            connections.forEach(SqliteConnection::close);
+            throw new TrimfanException(Code.UNAVAILABLE, e, "cannot open the SQLite feature store %s: %s", file, e);
+        }
+    }
+
+    @Override
+    public EncodedFetch startFetch(Scope scope, long[] ids) {
+        return new EncodedFetch(
+                submitQuery(connection -> connection.readRows(scope, ids)),
+                CompletableFuture.completedFuture(List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId) {
+        return submitQuery(connection -> connection.readLayout(layoutId));
+    }
+
+    @Override
+    public CompletableFuture<long[]> sampleIds(Scope scope, int maxIdCount) {
+        return submitQuery(connection -> connection.sampleIds(scope, maxIdCount));
+    }
+
+    @Override
+    public FeedThread startFeed(ChangeListener listener) {
+        return new FeedThread(
+                _ -> new SqliteFeed(() -> SqliteConnection.connect(file), SqliteConnection::getTable, listener));
+    }
+
+    private <T> CompletableFuture<T> submitQuery(Query<T> query) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    SqliteConnection connection = idleReadConnections.remove();
+                    try {
+                        return query.execute(connection);
+                    } catch (SQLException e) {
+                        throw handleFailure(connection, e);
+                    } finally {
+                        idleReadConnections.add(connection);
+                    }
+                },
+                readExecutor);
+    }
+
+    @Override
+    public List<ShardState> getShardStates() {
+        return List.of();
+    }
+
+    @Override
+    public ChangeWriter createWriter(LayoutCache layouts) {
+        return new WriteQueue(changes -> applyChanges(changes, layouts));
+    }
+
+    private Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
+        BitSet existed = new BitSet();
+        try {
+            writeConnection.runTransaction(() -> {
+                for (GroupLayout layout : layouts.addLayouts(changes)) {
+                    writeConnection.writeLayout(layout);
+                }
+                for (int index = 0; index < changes.size(); index++) {
+                    existed.set(index, applyChange(changes.get(index), layouts));
+                }
+            });
+        } catch (SQLException e) {
+            throw handleFailure(writeConnection, e);
+        }
+        return new Commit(existed, completedFuture(null));
+    }
+
+    /** Returns whether the entity had a row. */
+    private boolean applyChange(RowChange change, LayoutCache layouts) throws SQLException {
+        if (change.isDeletion()) {
+            return writeConnection.deleteRow(change.scope(), change.id());
+        }
+        byte[] previousBytes = writeConnection.readRows(change.scope(), new long[] {change.id()})[0];
+        byte[] encodedRow = change.encodedRow();
+        if (previousBytes != null) {
+            Row previous = RowFormat.decode(previousBytes, layoutId -> awaitResult(layouts.loadLayout(layoutId)));
+            encodedRow = RowFormat.merge(previous, change.revision(), change.groups());
+        }
+        writeConnection.writeRow(change.scope(), change.id(), encodedRow);
+        return previousBytes != null;
+    }
+
+    private TrimfanException handleFailure(SqliteConnection connection, SQLException failure) {
+        connection.discardStatements();
+        return new TrimfanException(
+                Code.UNAVAILABLE, failure, "SQLite feature store %s failed: %s", file, failure.getMessage());
+    }
+
+    @Override
+    public void close() {
+        readExecutor.close();
+        idleReadConnections.forEach(SqliteConnection::close);
+        writeConnection.close();
+    }
+}

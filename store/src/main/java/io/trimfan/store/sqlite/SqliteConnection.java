@@ -1,0 +1,234 @@
+package io.trimfan.store.sqlite;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.core.Bytes;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.backend.StoreFutures;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
+
+/** The schema and SQL of the SQLite store. One thread uses a connection at a time. */
+final class SqliteConnection implements AutoCloseable {
+    private static final int SCHEMA_VERSION = 1;
+    private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration LOCK_RETRY_INTERVAL = Duration.ofMillis(20);
+
+    /** Holds a dozen rows of 1.2 KB, where the default 4 KB page holds three. */
+    private static final int PAGE_BYTES = 16_384;
+
+    interface Transaction {
+        void run() throws SQLException;
+    }
+
+    private final Connection connection;
+    private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
+
+    private SqliteConnection(Connection connection) {
+        this.connection = connection;
+    }
+
+    static Connection connect(Path file) throws SQLException {
+        SQLiteConfig config = new SQLiteConfig();
+        config.setBusyTimeout((int) LOCK_TIMEOUT.toMillis());
+        config.setPageSize(PAGE_BYTES);
+        config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+        config.setGetGeneratedKeys(false);
+        config.setPragma(SQLiteConfig.Pragma.MMAP_SIZE, Long.toString(Long.MAX_VALUE));
+        config.setPragma(SQLiteConfig.Pragma.SECURE_DELETE, "true");
+        return config.createConnection("jdbc:sqlite:" + file.toUri());
+    }
+
+    static SqliteConnection open(Path file) throws SQLException {
+        SqliteConnection connection = new SqliteConnection(connect(file));
+        try {
+            connection.prepareSchema(file);
+            return connection;
+        } catch (SQLException | RuntimeException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
+    private void prepareSchema(Path file) throws SQLException {
+        int version;
+        try (ResultSet result = prepareStatement("PRAGMA user_version").executeQuery()) {
+            version = result.getInt(1);
+        }
+        if (version == 0) {
+            enableWal();
+            runTransaction(() -> {
+                executeSql("CREATE TABLE IF NOT EXISTS layouts (id INTEGER PRIMARY KEY, json BLOB NOT NULL)");
+                for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
+                    executeSql("CREATE TABLE IF NOT EXISTS " + getTable(scope)
+                            + " (id INTEGER PRIMARY KEY, row BLOB NOT NULL)");
+                }
+                executeSql("PRAGMA user_version = " + SCHEMA_VERSION);
+            });
+        } else if (version != SCHEMA_VERSION) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "SQLite feature store %s has schema version %d, expected %d",
+                    file,
+                    version,
+                    SCHEMA_VERSION);
+        }
+    }
+
+    // This statement upgrades a read lock, so SQLite ignores the busy timeout when two processes create the file.
+    private void enableWal() throws SQLException {
+        long deadlineNanos = System.nanoTime() + LOCK_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                executeSql("PRAGMA journal_mode = WAL");
+                return;
+            } catch (SQLException e) {
+                if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code || System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+                Uninterruptibles.sleepUninterruptibly(LOCK_RETRY_INTERVAL);
+            }
+        }
+    }
+
+    /** Runs {@code transaction} under the file's write lock, and returns after the fsync. */
+    void runTransaction(Transaction transaction) throws SQLException {
+        executeSql("BEGIN IMMEDIATE");
+        try {
+            transaction.run();
+            executeSql("COMMIT");
+        } catch (Throwable failure) {
+            try {
+                executeSql("ROLLBACK");
+            } catch (SQLException alreadyRolledBack) {
+                failure.addSuppressed(alreadyRolledBack);
+            }
+            throw failure;
+        }
+    }
+
+    byte[] @Nullable [] readRows(Scope scope, long[] ids) throws SQLException {
+        // A JSON array is one parameter, so one prepared statement serves any number of IDs.
+        String sql = "SELECT ids.key, row FROM json_each(?) ids CROSS JOIN " + getTable(scope)
+                + " stored ON stored.id = ids.value";
+        byte[] @Nullable [] rows = new byte[ids.length][];
+        try (ResultSet result = prepareStatement(sql, Arrays.toString(ids)).executeQuery()) {
+            for (long byteCount = 0; result.next(); ) {
+                byte[] row = result.getBytes(2);
+                rows[result.getInt(1)] = row;
+                byteCount += row.length;
+                if (byteCount > Bytes.MAX_BUFFER_SIZE) {
+                    throw new TrimfanException(
+                            Code.TOO_LARGE,
+                            "%d %s rows have more than the limit of %d bytes",
+                            ids.length,
+                            scope,
+                            Bytes.MAX_BUFFER_SIZE);
+                }
+            }
+        }
+        return rows;
+    }
+
+    void writeRow(Scope scope, long id, byte[] row) throws SQLException {
+        prepareStatement("REPLACE INTO " + getTable(scope) + " VALUES (?, ?)", id, row)
+                .executeUpdate();
+    }
+
+    /** Returns whether the row existed. */
+    boolean deleteRow(Scope scope, long id) throws SQLException {
+        return prepareStatement("DELETE FROM " + getTable(scope) + " WHERE id = ?", id)
+                        .executeUpdate()
+                > 0;
+    }
+
+    long[] sampleIds(Scope scope, int maxIdCount) throws SQLException {
+        String sql = "SELECT id FROM " + getTable(scope) + " ORDER BY random() LIMIT ?";
+        LongStream.Builder ids = LongStream.builder();
+        try (ResultSet result = prepareStatement(sql, maxIdCount).executeQuery()) {
+            while (result.next()) {
+                ids.add(result.getLong(1));
+            }
+        }
+        return ids.build().toArray();
+    }
+
+    Optional<byte[]> readLayout(long layoutId) throws SQLException {
+        try (ResultSet result = prepareStatement("SELECT json FROM layouts WHERE id = ?", layoutId)
+                .executeQuery()) {
+            return result.next() ? Optional.of(result.getBytes(1)) : Optional.empty();
+        }
+    }
+
+    /** Stores {@code layout} unless it is there already. */
+    void writeLayout(GroupLayout layout) throws SQLException {
+        try (ResultSet result = prepareStatement("SELECT 1 FROM layouts WHERE id = ?", layout.getId())
+                .executeQuery()) {
+            if (result.next()) {
+                return;
+            }
+        }
+        prepareStatement("INSERT INTO layouts VALUES (?, ?)", layout.getId(), layout.toJson())
+                .executeUpdate();
+    }
+
+    static String getTable(Scope scope) {
+        return scope == Scope.USER ? "user_rows" : "candidate_rows";
+    }
+
+    private PreparedStatement prepareStatement(String sql, Object... parameters) throws SQLException {
+        PreparedStatement statement = statementsBySql.get(sql);
+        if (statement == null) {
+            statement = connection.prepareStatement(sql);
+            statementsBySql.put(sql, statement);
+        }
+        for (int index = 0; index < parameters.length; index++) {
+            statement.setObject(index + 1, parameters[index]);
+        }
+        return statement;
+    }
+
+    /** Call after a failure: the driver finalizes a statement that fails, for example on a full disk. */
+    void discardStatements() {
+        try {
+            for (PreparedStatement statement : statementsBySql.values()) {
+                statement.close();
+            }
+        } catch (SQLException _) {
+            // Closing a failed statement reports its failure again.
+        } finally {
+            statementsBySql.clear();
+        }
+    }
+
+    private void executeSql(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw StoreFutures.translateFailure(e);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.trimfan.store.valkey;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A server's reply to {@code INFO}. A replication ID and an offset identify one version of a shard's data. */
+record ServerInfo(Map<String, String> fields) {
+    static final String REPLICATION_SECTION = "replication";
+
+    static ServerInfo parse(String reply) {
+        return new ServerInfo(reply.lines()
+                .map(Splitter.on(':').limit(2)::splitToList)
+                .collect(Collectors.toMap(List::getFirst, List::getLast, (first, _) -> first)));
+    }
+
+    /** Returns an ID that changes with every start of the server. */
+    String getRunId() {
+        return getField("run_id");
+    }
+
+    boolean isCluster() {
+        return "1".equals(fields.get("cluster_enabled"));
+    }
+
+    boolean isSentinel() {
+        return "sentinel".equals(fields.getOrDefault("server_mode", fields.get("redis_mode")));
+    }
+
+    boolean isLoading() {
+        return "1".equals(fields.get("loading"));
+    }
+
+    boolean isPrimary() {
+        return getField("role").equals("master");
+    }
+
+    /** Whether the server is a replica that has synchronized with its primary. */
+    boolean isConnectedReplica() {
+        return "up".equals(fields.get("master_link_status"));
+    }
+
+    String getReplicationId() {
+        return getField("master_replid");
+    }
+
+    long getOffset() {
+        return Long.parseLong(getField("master_repl_offset"));
+    }
+
+    /** Counts the connected replicas, including those that are still synchronizing. */
+    int getReplicaCount() {
+        return Integer.parseInt(getField("connected_slaves"));
+    }
+
+    int getOnlineReplicaCount() {
+        return (int) IntStream.range(0, getReplicaCount())
+                .filter(index -> fields.getOrDefault("slave" + index, "").contains("state=online"))
+                .count();
+    }
+
+    /** Whether this server has applied every write that {@code other} had. */
+    boolean hasReached(ServerInfo other) {
+        return getReplicationId().equals(other.getReplicationId()) && getOffset() >= other.getOffset();
+    }
+
+    /**
+     * Whether one failover, with no full resynchronization, leads from the data of {@code earlier} to this server's. A
+     * demoted server avoids a full resynchronization only if the new primary has all its writes.
+     */
+    boolean isSuccessorOf(ServerInfo earlier) {
+        return getField("master_replid2").equals(earlier.getReplicationId());
+    }
+
+    /** Whether the server has been a primary ever since {@code earlier}. Its first replica also changes its ID. */
+    boolean isPrimarySince(ServerInfo earlier) {
+        return isPrimary()
+                && (getReplicationId().equals(earlier.getReplicationId())
+                        || CharMatcher.is('0').matchesAllOf(getField("master_replid2")));
+    }
+
+    /** Returns how the server can lose a write that it has acknowledged, and which setting prevents that. */
+    Optional<String> findDurabilityProblem() {
+        if (!"1".equals(fields.get("aof_enabled"))) {
+            return Optional.of("has no append-only file, so a restart loses rows;"
+                    + " set 'appendonly yes' and 'appendfsync always'");
+        }
+        // The volatile-* policies evict only keys that expire, and no row does.
+        String policy = fields.getOrDefault("maxmemory_policy", "");
+        if (policy.startsWith("allkeys") && !"0".equals(fields.get("maxmemory"))) {
+            return Optional.of(
+                    "has maxmemory-policy=%s, so it evicts rows; set 'maxmemory-policy noeviction'".formatted(policy));
+        }
+        return Optional.empty();
+    }
+
+    private String getField(String name) {
+        return requireNonNull(fields.get(name), () -> "INFO has no field " + name);
+    }
+}

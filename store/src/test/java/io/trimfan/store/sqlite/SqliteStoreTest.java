@@ -1,0 +1,120 @@
+package io.trimfan.store.sqlite;
+
+import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.FeatureStoreContract;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SqliteStoreTest extends FeatureStoreContract {
+    @TempDir
+    Path directory;
+
+    /** Writes one group of 500 entities, and exits without closing the store. */
+    static final class WriterProcess {
+        private WriterProcess() {}
+
+        public static void main(String[] arguments) {
+            FeatureStore processStore = FeatureStore.open(arguments[0]);
+            for (int firstId = 0; firstId < 500; firstId += 50) {
+                awaitResult(processStore.writeRows(CANDIDATE, createWrites(firstId, 50, createGroup(arguments[1]))));
+            }
+            Runtime.getRuntime().halt(0);
+        }
+    }
+
+    private Path getFile() {
+        return directory.resolve("new directory?mode=ro#%41/features.db");
+    }
+
+    @Override
+    protected String createStore() {
+        return "sqlite:" + getFile();
+    }
+
+    private void executeSql(String sql) throws SQLException {
+        try (Connection connection =
+                        DriverManager.getConnection("jdbc:sqlite:" + getFile().toUri());
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    @Test
+    void pathIsNotInterpretedAsUri() {
+        assertThat(getFile()).isRegularFile();
+    }
+
+    @Test
+    void severalProcessesCreateAndWriteOneFile() throws Exception {
+        String sharedUri = "sqlite:" + directory.resolve("shared.db");
+        List<Process> processes = new ArrayList<>();
+        for (String group : List.of("a", "b", "c")) {
+            processes.add(new ProcessBuilder(
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-Djava.io.tmpdir=" + Files.createDirectory(directory.resolve(group)),
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            WriterProcess.class.getName(),
+                            sharedUri,
+                            group)
+                    .redirectErrorStream(true)
+                    .start());
+        }
+        for (Process process : processes) {
+            String output = process.inputReader().readAllAsString();
+            assertThat(process.waitFor()).as(output).isZero();
+        }
+
+        try (FeatureStore reader = FeatureStore.open(sharedUri)) {
+            assertThat(awaitResult(
+                            reader.fetchRows(CANDIDATE, LongStream.range(0, 500).toArray())))
+                    .allMatch(row -> row.getLayouts().size() == 3);
+        }
+    }
+
+    @Test
+    void malformedRowIsAnErrorAndCanBeDeleted() throws SQLException {
+        writeRow(7, createGroup("tags", 1));
+        executeSql("UPDATE candidate_rows SET row = substr(row, 1, 15)");
+
+        assertFailure(store.fetchRows(CANDIDATE, new long[] {7}), Code.DATA_LOSS, "candidate id=7");
+        assertThat(awaitResult(store.deleteEntities(CANDIDATE, new long[] {7}))).isOne();
+    }
+
+    @Test
+    void failedTransactionWritesNothingAndLaterWritesSucceed() throws SQLException {
+        executeSql("CREATE TRIGGER fault BEFORE INSERT ON candidate_rows WHEN new.id = 2 BEGIN SELECT json('{'); END");
+
+        assertFailure(
+                store.writeRows(CANDIDATE, createWrites(1, 2, createGroup("tags"))), Code.UNAVAILABLE, "features.db");
+
+        assertThat(fetchRow(1)).isNull();
+        assertThat(writeRow(1, createGroup("tags"))).isEqualTo(fetchRow(1).getRevision());
+    }
+
+    @Test
+    void otherFormatsAreRefused() throws Exception {
+        executeSql("PRAGMA user_version = 2");
+        Path textFile = Files.writeString(directory.resolve("rows.csv"), "id,ctr\n1,0.5\n");
+
+        assertThatThrownBy(() -> FeatureStore.open(uri)).hasMessageContaining("schema version 2, expected 1");
+        assertThatThrownBy(() -> FeatureStore.open("sqlite:" + textFile)).hasMessageContaining("not a database");
+        assertThat(textFile).hasContent("id,ctr\n1,0.5\n");
+    }
+}

@@ -1,0 +1,240 @@
+package io.trimfan.store.valkey;
+
+import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.store.FeatureStoreContract.assertFailure;
+import static io.trimfan.store.FeatureStoreContract.createGroup;
+import static io.trimfan.store.FeatureStoreContract.createWrites;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.StallingProxy;
+import io.trimfan.store.backend.ShardState.Status;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
+    @AutoClose
+    ValkeyServer primary;
+
+    @AutoClose
+    ValkeyServer replica;
+
+    @BeforeEach
+    void startPrimary() throws IOException {
+        primary = new ValkeyServer(directory.resolve("primary"));
+        reopenStore(primary.getUri());
+    }
+
+    private void startReplica() throws IOException {
+        replica = new ValkeyServer(
+                directory.resolve("replica"), "--replicaof", "127.0.0.1", Integer.toString(primary.getPort()));
+        primary.waitUntilReplyContains("INFO replication", "state=online");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "appendonly no, set 'appendonly yes'",
+        "maxmemory 1gb maxmemory-policy allkeys-lru, set 'maxmemory-policy noeviction'"
+    })
+    void serverThatCanLoseRowsTakesNoWriteUnlessStoreIsRebuildable(String setting, String expectedAdvice)
+            throws IOException {
+        primary.runOkCommand("CONFIG SET " + setting);
+
+        assertFailure(startWrite(1), Code.FAILED_PRECONDITION, expectedAdvice);
+        assertThat(awaitResult(startFetch(1))).containsOnlyNulls();
+
+        reopenStore(primary.getUri() + "?durability=rebuildable");
+        assertThat(writeRow(1)).isEqualTo(fetchRevision(1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"maxmemory-policy allkeys-lru", "maxmemory 1gb maxmemory-policy volatile-lru"})
+    void policyThatEvictsNoRowIsAccepted(String setting) throws IOException {
+        primary.runOkCommand("CONFIG SET " + setting);
+
+        assertThat(writeRow(1)).isEqualTo(fetchRevision(1));
+    }
+
+    @Test
+    void newWriterWaitsForDisconnectedReplica() throws IOException {
+        startReplica();
+        writeRow(1);
+        primary.stopReplication();
+        reopenStore(primary.getUri());
+
+        CompletableFuture<long[]> write = startWrite(2);
+        waitUntilWriterWaits(primary, write);
+        primary.resumeReplication();
+
+        assertThat(write).succeedsWithin(ValkeyServer.TIMEOUT);
+        assertThat(replica.runCommand("EXISTS trimfan:candidate:2")).isEqualTo(":1");
+    }
+
+    @Test
+    void forgottenReplicaIsNotWaitedFor() throws IOException {
+        startReplica();
+        writeRow(1);
+        primary.stopReplication();
+
+        try (StoreAdmin admin = StoreAdmin.open(primary.getUri())) {
+            admin.forgetReplicas();
+        }
+
+        assertThat(writeRow(2)).isEqualTo(fetchRevision(2));
+    }
+
+    @Test
+    void writeWhoseConnectionClosesBeforeReplicationFails() throws IOException {
+        startReplica();
+        writeRow(1);
+        replica.sendSignal("STOP");
+        CompletableFuture<long[]> write = startWrite(2);
+        waitUntilWriterWaits(primary, write);
+
+        primary.runCommand("CLIENT KILL TYPE normal");
+
+        assertFailure(write, Code.UNAVAILABLE, "feature store");
+    }
+
+    @Test
+    void demotedPrimaryIsNotReadAndStoreFollowsItsAddress() throws IOException {
+        startReplica();
+        try (StallingProxy address = new StallingProxy(primary.getPort(), "no such command")) {
+            reopenStore("valkey://127.0.0.1:" + address.getPort());
+            long revision = writeRow(1);
+
+            primary.runOkCommand("FAILOVER");
+            replica.waitUntilReplyContains("INFO replication", "role:master");
+            assertFailure(startFetch(1), Code.UNAVAILABLE, "replica");
+
+            address.setServerPort(replica.getPort());
+            waitForRevision(1, revision);
+            assertThat(writeRow(1)).isEqualTo(fetchRevision(1));
+        }
+    }
+
+    @Test
+    void storeLeavesPrimaryThatWasReplacedWithoutBeingDemoted() throws IOException {
+        startReplica();
+        try (StallingProxy address = new StallingProxy(primary.getPort(), "no such command")) {
+            reopenStore("valkey://127.0.0.1:" + address.getPort());
+            writeRow(1);
+
+            replica.runOkCommand("REPLICAOF NO ONE");
+            address.setServerPort(replica.getPort());
+            try (FeatureStore writer = FeatureStore.open(replica.getUri())) {
+                waitForRevision(
+                        1, awaitResult(writer.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags"))))[0]);
+            }
+        }
+    }
+
+    @Test
+    void closingIdleConnectionsFailsNoOperation() throws IOException {
+        for (int round = 0; round < 100; round++) {
+            long revision = writeRow(1);
+            primary.runCommand("CLIENT KILL TYPE normal");
+            assertThat(fetchRevision(1)).isEqualTo(revision);
+            primary.runCommand("CLIENT KILL TYPE normal");
+        }
+    }
+
+    @Test
+    void restoredBackupIsUnusableUntilAccepted() throws IOException {
+        long savedRevision = writeRow(1);
+        Path backup = primary.copyData();
+        long lostRevision = writeRow(1);
+        long generation = store.getShardStates().getFirst().generation();
+
+        primary.restartWithData(backup);
+        assertRegressed(1);
+        assertFailure(startWrite(1), Code.UNAVAILABLE, "accept-store-restore");
+
+        acceptRestore(primary.getUri());
+        waitForRevision(1, savedRevision);
+        assertThat(store.getShardStates().getFirst().generation()).isNotEqualTo(generation);
+        assertThat(writeRow(1)).isNotIn(savedRevision, lostRevision).isEqualTo(fetchRevision(1));
+    }
+
+    @Test
+    void shardThatCatchesUpNeedsNoOperator() throws IOException {
+        writeRow(1);
+        Path oldData = primary.copyData();
+        long revision = writeRow(1);
+        Path newData = primary.copyData();
+        primary.restartWithData(oldData);
+        assertRegressed(1);
+
+        primary.restartWithData(newData);
+
+        waitForRevision(1, revision);
+    }
+
+    @Test
+    void laterWritesDoNotHideALoss() throws IOException {
+        writeRow(1);
+        Path backup = primary.copyData();
+        writeRow(1);
+
+        // The store sees the server again only after another writer has counted past the lost commit.
+        try (StallingProxy address = new StallingProxy(primary.getPort(), "no such command");
+                ValkeyServer restored = new ValkeyServer(directory.resolve("restored"))) {
+            reopenStore("valkey://127.0.0.1:" + address.getPort());
+            restored.restartWithData(backup);
+            try (FeatureStore writer = FeatureStore.open(restored.getUri())) {
+                for (int id = 2; id < 6; id++) {
+                    awaitResult(writer.writeRows(CANDIDATE, createWrites(id, 1, createGroup("tags"))));
+                }
+            }
+            address.setServerPort(restored.getPort());
+            primary.killProcess();
+
+            assertRegressed(1);
+        }
+    }
+
+    @Test
+    void historyStaysSmallAndProvenThroughManyRestarts() throws IOException {
+        for (int round = 0; round < 20; round++) {
+            long revision = writeRow(1);
+            primary.killProcess();
+            primary.startProcess();
+            waitForRevision(1, revision);
+        }
+
+        String tag = ValkeyKeys.getHashTag(store.getShardStates().getFirst().anchorSlot());
+        assertThat(primary.runCommand("HLEN trimfan:history:v1:" + tag)).isEqualTo(":20");
+        primary.waitForReply("ZCARD trimfan:witness:v1:" + tag, ":8");
+    }
+
+    @Test
+    void flushedServerIsRegressedUnlessStoreIsRebuildable() throws IOException {
+        writeRow(1);
+        primary.runOkCommand("FLUSHALL");
+        await().atMost(ValkeyServer.TIMEOUT)
+                .until(() -> store.getShardStates().getFirst().status() == Status.REGRESSED);
+
+        reopenStore(primary.getUri() + "?durability=rebuildable");
+
+        assertThat(awaitResult(startFetch(1))).containsOnlyNulls();
+    }
+
+    @Test
+    void oversizedFetchFails() {
+        awaitResult(store.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags", new long[1 << 15]))));
+        long[] ids = new long[(int) (ValkeyRead.MAX_BYTES >> 18) + 1];
+        Arrays.fill(ids, 1);
+
+        assertFailure(store.fetchRows(CANDIDATE, ids), Code.TOO_LARGE, "exceed the limit");
+    }
+}
