@@ -23,7 +23,7 @@ import java.util.Optional;
 
 /** A real server process on a loopback port. */
 public final class ValkeyServer implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofSeconds(60);
+    public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final List<String> command = new ArrayList<>();
     private final Path logFile;
