@@ -14,6 +14,7 @@ import io.trimfan.root.replica.ClusterView;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.transport.Frame;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a frame is plain or reuses rows, and which rows it has inline. Thread-safe. See journal/row-reuse.md. */
@@ -38,6 +39,10 @@ final class TransferPolicy {
      */
     private static final long FULL_FETCH_PERIOD_NANOS = SECONDS.toNanos(1);
 
+    /** A root's start, which is not steady state, lasts for this many requests. */
+    private static final int START_REQUEST_COUNT = 32;
+
+    private final AtomicLong requestCount = new AtomicLong();
     private final EngineSettings settings;
     private final ClusterView view;
     private final CacheMirrors mirrors;
@@ -52,6 +57,7 @@ final class TransferPolicy {
 
     /** Predicts the rows whose values a request will send. A row that it overlooks costs a second fetch. */
     ValueDemand predictDemand(int candidateCount, long nowNanos) {
+        requestCount.incrementAndGet();
         mirrors.runMaintenance(nowNanos);
         return candidateCount < MIN_REUSE_CANDIDATE_COUNT || nowNanos - lastLargeFrameNanos < FULL_FETCH_PERIOD_NANOS
                 ? ValueDemand.ALWAYS
@@ -62,11 +68,16 @@ final class TransferPolicy {
         return new PlainTransfer(signature, view.getUnionSignature());
     }
 
-    /** Selects the first frame of an attempt. */
-    Transfer selectTransfer(LeafConnection connection, Signature signature, PayloadFactory payloads, long nowNanos) {
+    /** Selects the first frame of an attempt. A reuse frame is reserved in {@code account}, with a plain one to repair it. */
+    Transfer selectTransfer(
+            LeafConnection connection,
+            Signature signature,
+            ByteBudget.Account account,
+            PayloadFactory payloads,
+            long nowNanos) {
         if (payloads.getSnapshot().getCandidateCount() >= MIN_REUSE_CANDIDATE_COUNT
                 && payloads.readsStoredCandidates(signature)) {
-            Transfer reuse = planReuse(connection, signature, payloads, nowNanos);
+            Transfer reuse = planReuse(connection, signature, account, payloads, nowNanos);
             if (reuse != null) {
                 return reuse;
             }
@@ -75,25 +86,32 @@ final class TransferPolicy {
         return settings.trimming() ? new PlainTransfer(signature, null) : selectUntrimmed(signature);
     }
 
-    /** Selects the frame that follows the leaf's answer that it lacks {@code missingRows}. A second repair is plain. */
-    Transfer selectRepair(ReuseTransfer previous, BitSet missingRows, boolean storedAllRows, PayloadFactory payloads) {
+    /** Selects the frame that supplies {@code missingRows}. It is plain unless a further repair can be reserved. */
+    Transfer selectRepair(
+            ReuseTransfer previous,
+            BitSet missingRows,
+            boolean storedAllRows,
+            ByteBudget.Account account,
+            PayloadFactory payloads) {
         if (previous.repair()) {
             return new PlainTransfer(previous.signature(), null);
         }
         ReusePayload rows = requireNonNull(payloads.findReusePayload(previous.signature()));
         BitSet inlineRows = (BitSet) missingRows.clone();
         inlineRows.or(storedAllRows ? rows.getKeys().getUncacheableRows() : previous.inlineRows());
-        return new ReuseTransfer(
-                previous.signature(),
-                previous.mirror(),
-                inlineRows,
-                inlineRows,
-                rows.estimateSize(inlineRows.cardinality()),
-                true);
+        long size = rows.estimateSize(inlineRows.cardinality());
+        int requiredBytes = Ints.saturatedCast(rows.estimateRequiredBytes());
+        return account.tryReserveFrames(requiredBytes, size, requiredBytes)
+                ? new ReuseTransfer(previous.signature(), previous.mirror(), inlineRows, inlineRows, true)
+                : new PlainTransfer(previous.signature(), null);
     }
 
     private @Nullable Transfer planReuse(
-            LeafConnection connection, Signature signature, PayloadFactory payloads, long nowNanos) {
+            LeafConnection connection,
+            Signature signature,
+            ByteBudget.Account account,
+            PayloadFactory payloads,
+            long nowNanos) {
         if (!settings.trimming()
                 || !settings.rowReuse().isEnabled(connection.isLocal())
                 || !connection.acceptsReusePayloads()) {
@@ -110,6 +128,9 @@ final class TransferPolicy {
                 || rows.estimateSize(rows.getKeys().getRowCount()) > MAX_MISS_RATIO * requiredBytes) {
             return null;
         }
+        if (requestCount.get() <= START_REQUEST_COUNT) {
+            connection.getByteBudget().addInitialSavings(requiredBytes);
+        }
         CacheMirror mirror = mirrors.getMirror(connection.getLeafId(), signature.getId(), nowNanos);
         BitSet unknownRows = mirror.findUnknownRows(rows.getKeys());
         // While the leaf holds many rows that this root does not know of, asking first is cheaper than sending them.
@@ -121,8 +142,8 @@ final class TransferPolicy {
         if (size > requiredBytes / 2) {
             lastLargeFrameNanos = nowNanos;
         }
-        return connection.getByteBudget().canSpend(size - ByteBudget.getAllowance(requiredBytes))
-                ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, size, false)
+        return account.tryReserveFrames(requiredBytes, size, requiredBytes)
+                ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, false)
                 : null;
     }
 }
