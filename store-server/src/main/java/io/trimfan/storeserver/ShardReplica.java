@@ -1,0 +1,110 @@
+package io.trimfan.storeserver;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.store.change.ChangeBatch;
+import io.trimfan.store.change.ChangeOutcome;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.member.NodeIdentity;
+import io.trimfan.store.member.NodeStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's replica of its shard, as clients use it. Thread-safe.
+ *
+ * <p>A replica exposes only committed changes, and a log index means the same on every replica of the shard. Methods
+ * that return no future may read the disk, but never wait for a write or for the network. Failures are {@link
+ * TrimfanException}s; reads throw {@code UNAVAILABLE} while the replica has no proof.
+ */
+public interface ShardReplica {
+    /** Every change that was committed before {@code nanos}, a {@link System#nanoTime}, is at or below {@code index}. */
+    record Proof(long index, long nanos) {}
+
+    /**
+     * The rows of one read.
+     *
+     * @param proof each row is as of {@code proof.index()} or later
+     * @param rows encoded rows, with null for an entity that has none
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Rows(Proof proof, byte[] @Nullable [] rows) {}
+
+    /** An entity whose row was changed by the log entry at {@code index}. {@code revision} is 0 if it has no row now. */
+    record ChangedEntity(long index, Scope scope, long id, long revision) {}
+
+    /**
+     * A part of the change history.
+     *
+     * @param truncated whether the history no longer reaches back to the requested index. Then {@code entities} is
+     *     empty, and the reader continues from {@code lastIndex}.
+     * @param lastIndex the index up to which {@code entities} is complete
+     * @param proof null unless the page reaches the replica's applied index, which is then {@code lastIndex}
+     */
+    record ChangePage(
+            boolean truncated,
+            List<ChangedEntity> entities,
+            long lastIndex,
+            @Nullable Proof proof) {}
+
+    /** The shard as of one log index. One thread uses it at a time, and must close it. */
+    interface Scan extends AutoCloseable {
+        long getIndex();
+
+        /** Returns the JSON of every layout. */
+        List<byte[]> readLayouts();
+
+        /** Returns the next entities as imports, stopping once they exceed {@code maxBytes}. Empty at the end. */
+        List<EntityChange> readEntities(int maxBytes);
+
+        @Override
+        void close();
+    }
+
+    /** Returns null until this node has joined a store. */
+    @Nullable
+    NodeIdentity findIdentity();
+
+    /** Never fails or blocks. */
+    NodeStatus getStatus();
+
+    /** Returns the applied index with the time of the latest proof, which is renewed every 200 ms. Never blocks. */
+    @Nullable
+    Proof findProof();
+
+    /** Reads the row of {@code ids[i]} in {@code scopes[i]}, for every i. */
+    Rows readRows(Scope[] scopes, long[] ids);
+
+    /** Returns the JSON of a layout. A shard has the layouts of its own rows. */
+    byte @Nullable [] readLayout(long layoutId);
+
+    /** Returns up to {@code maxIdCount} distinct IDs, selected independently of ID order, age and content. */
+    long[] sampleIds(Scope scope, int maxIdCount);
+
+    /** Returns the changes of whole log entries after {@code afterIndex}, stopping once they exceed {@code maxEntityCount}. */
+    ChangePage readChanges(long afterIndex, int maxEntityCount);
+
+    /** Calls {@code listener}, which must not block, whenever the result of {@link #findProof} has changed. */
+    void addProgressListener(Runnable listener);
+
+    /**
+     * The result of a committed batch.
+     *
+     * @param index a replica that has applied this index has the batch
+     */
+    record Commit(long index, List<ChangeOutcome> outcomes) {}
+
+    /**
+     * Commits an encoded {@link ChangeBatch} through the shard's leader. Never blocks. Completes once a majority of the
+     * voters has the batch on disk, or fails within 3 s.
+     *
+     * <p>After {@code UNAVAILABLE} (no leader, a timeout, or an earlier pending batch has not arrived) and {@code
+     * RESOURCE_EXHAUSTED}, the writer sends its pending batches again in order, through any replica. Other codes are
+     * final, and mean that no change of the batch was applied.
+     */
+    CompletableFuture<Commit> submitBatch(byte[] encodedBatch);
+
+    /** Opens a scan that has every change that was committed before this call. At most 4 are open at once. */
+    CompletableFuture<Scan> openScan();
+}

@@ -1,0 +1,49 @@
+package io.trimfan.store.member;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node knows about itself and its shard.
+ *
+ * @param storeId null until the node has joined a store
+ * @param readable whether the node serves rows, which requires a proof under 30 s old
+ * @param writable whether a write through this node was committed in the last 3 s
+ * @param voting whether the node is a voter and its vote guard lets it vote
+ * @param proofAgeMs how long ago the node last had every committed change, or null if it has no proof
+ * @param detail why the node is not readable, writable or voting; otherwise empty
+ * @param members the known members of every shard
+ */
+public record NodeStatus(
+        @Nullable UUID storeId,
+        int nodeId,
+        int shard,
+        int shardCount,
+        RaftRole role,
+        boolean readable,
+        boolean writable,
+        boolean voting,
+        @Nullable Integer leaderId,
+        long term,
+        long appliedIndex,
+        @Nullable Long proofAgeMs,
+        String detail,
+        List<StoreMember> members) {
+    /** A node's role in its shard. */
+    public enum RaftRole {
+        STARTING,
+        LISTENER,
+        FOLLOWER,
+        CANDIDATE,
+        LEADER;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+}
