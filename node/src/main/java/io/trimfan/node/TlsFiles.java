@@ -1,10 +1,13 @@
 package io.trimfan.node;
 
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /**
@@ -15,13 +18,23 @@ import javax.net.ssl.SSLException;
  * @param caCertificate the authorities that this node trusts when it is the client
  */
 public record TlsFiles(Path certificate, Path privateKey, Path caCertificate) {
-    private static final String PROTOCOL = "TLSv1.3";
+    public static final String PROTOCOL = "TLSv1.3";
 
     /** Returns the context of a listening socket. Share it between connections. */
     public SslContext createServerContext() {
+        return buildServerContext(SslContext.defaultServerProvider());
+    }
+
+    /** Like {@link #createServerContext}, for the JDK's blocking sockets. */
+    public SSLContext createServerSocketContext() {
+        return ((JdkSslContext) buildServerContext(SslProvider.JDK)).context();
+    }
+
+    private SslContext buildServerContext(SslProvider provider) {
         checkPrivateKeyPermissions();
         try {
             return SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
+                    .sslProvider(provider)
                     .protocols(PROTOCOL)
                     .build();
         } catch (SSLException | IllegalArgumentException e) {
@@ -34,10 +47,20 @@ public record TlsFiles(Path certificate, Path privateKey, Path caCertificate) {
      * which verifies {@code host} against the server's certificate.
      */
     public SslContext createClientContext() {
+        return buildClientContext(SslContext.defaultClientProvider());
+    }
+
+    /** Like {@link #createClientContext}, for the JDK's blocking sockets. The caller turns host verification on. */
+    public SSLContext createClientSocketContext() {
+        return ((JdkSslContext) buildClientContext(SslProvider.JDK)).context();
+    }
+
+    private SslContext buildClientContext(SslProvider provider) {
         try {
             return SslContextBuilder.forClient()
                     .trustManager(caCertificate.toFile())
                     .endpointIdentificationAlgorithm("HTTPS")
+                    .sslProvider(provider)
                     .protocols(PROTOCOL)
                     .build();
         } catch (SSLException | IllegalArgumentException e) {

@@ -1,9 +1,11 @@
 package io.trimfan.cli.store;
 
-import io.trimfan.launcher.store.StoreMember;
-import io.trimfan.launcher.store.StoreNode;
-import io.trimfan.launcher.store.StoreNodeOptions;
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
 import io.trimfan.node.Credentials;
+import io.trimfan.store.member.StoreMember;
+import io.trimfan.storeserver.StoreNode;
+import io.trimfan.storeserver.StoreNodeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,26 +14,31 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code trimfan store}. It needs no drain: a write is on disk before it is acknowledged. */
-@Command(name = "store", description = "Run one Valkey or Redis node of the feature store in the foreground.")
+/** {@code trimfan store}. On SIGTERM, a leader first hands over to another voter. */
+@Command(name = "store", description = "Run one node of the replicated feature store in the foreground.")
 public final class StoreCommand implements Callable<Integer> {
-    @Option(names = "--id", paramLabel = "N", description = "This node's 1-based index in --members. Default: 1.")
+    @Option(
+            names = "--id",
+            paramLabel = "N",
+            description =
+                    "This node's 1-based index in --members, or a higher unique number for a listener. Default: 1.")
     private int id = 1;
 
     @Option(
             names = "--members",
             split = ",",
-            defaultValue = "127.0.0.1:6379",
+            defaultValue = "127.0.0.1:7400",
             paramLabel = "MEMBER",
-            description = "HOST:PORT[:BUS_PORT:ADMIN_PORT] of every node, in the same order on each: a shard's nodes"
-                    + " follow each other. The other ports default to the two after PORT. Default: 127.0.0.1:6379.")
+            description =
+                    "HOST:PORT[:PEER_PORT:ADMIN_PORT] of the voters that the store is created with, in the same order on"
+                            + " each node. Every three are a shard. The other ports default to the two after PORT. Default: 127.0.0.1:7400.")
     private List<String> members;
 
-    @Option(
-            names = "--replicas",
-            paramLabel = "N",
-            description = "Replicas per shard. More than 0 requires at least 3 shards. Default: 0.")
-    private int replicaCount;
+    @Option(names = "--shard", paramLabel = "N", description = "The shard of a listener, from 0. Default: 0.")
+    private @Nullable Integer shard;
+
+    @Option(names = "--advertise", paramLabel = "MEMBER", description = "The address and ports of a listener.")
+    private @Nullable String advertisedAddress;
 
     @Option(
             names = "--data-directory",
@@ -44,45 +51,54 @@ public final class StoreCommand implements Callable<Integer> {
     private String host = "127.0.0.1";
 
     @Option(
-            names = "--password-file",
+            names = "--credentials",
             paramLabel = "FILE",
-            description = "The store's password, required beyond loopback. Default: TRIMFAN_FEATURE_STORE_PASSWORD.")
-    private @Nullable Path passwordFile;
-
-    @Option(names = "--credentials", paramLabel = "FILE", description = "Credentials whose TLS files this node uses.")
+            description = "Tokens and TLS files. Required beyond loopback.")
     private @Nullable Path credentialsFile;
 
     @Option(
-            names = "--server",
-            paramLabel = "PROGRAM",
-            description = "The server, 7.0 or later. Default: valkey-server, or else redis-server, on PATH.")
-    private @Nullable Path program;
+            names = "--cache-megabytes",
+            paramLabel = "N",
+            description = "The limit of the off-heap cache of rows. Default: 256.")
+    private int cacheMegabytes = 256;
 
-    @Option(
-            names = "--server-option",
-            split = ",",
-            paramLabel = "'NAME VALUE'",
-            description = "A line of the server's configuration, such as 'maxmemory 8gb'. Repeatable.")
-    private String[] serverOptions = {};
+    // Fault tests lower this, so that short runs purge the log and install snapshots.
+    @Option(names = "--snapshot-megabytes", hidden = true)
+    private int snapshotMegabytes = 256;
 
-    // No read waits for an fsync. Off by default, because a writer that lacks aof_directory, or runs on another
-    // machine, would not be durable; `cluster start` turns it on. See journal/feature-store.md.
-    @Option(names = "--writers-sync", hidden = true)
-    private boolean writersSync;
+    // This gains nothing and loses writes. bin/check-store sets it to show that it detects that. See
+    // journal/raft-store.md.
+    @Option(names = "--unsafe-disable-vote-guard", hidden = true)
+    private boolean voteGuardDisabled;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return new StoreNode(new StoreNodeOptions(
-                        id,
-                        members.stream().map(StoreMember::parse).toList(),
-                        replicaCount,
-                        dataDirectory,
-                        host,
-                        passwordFile,
-                        Credentials.load(credentialsFile).getTls(),
-                        program != null ? program : StoreNode.getServerProgram(),
-                        List.of(serverOptions),
-                        writersSync))
-                .run();
+        List<StoreMember> founders = StoreNodeOptions.parseFounders(members);
+        StoreNode node = new StoreNode(new StoreNodeOptions(
+                selectSelf(founders),
+                founders,
+                dataDirectory,
+                host,
+                Credentials.load(credentialsFile),
+                (long) cacheMegabytes << 20,
+                (long) snapshotMegabytes << 20,
+                !voteGuardDisabled));
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    private StoreMember selectSelf(List<StoreMember> founders) {
+        if (id > founders.size() && advertisedAddress != null) {
+            return StoreMember.parse(id, shard == null ? 0 : shard, advertisedAddress, false);
+        }
+        if (id < 1 || id > founders.size()) {
+            throw invalidArgument(
+                    "id=%d, expected 1 to %d, or a higher one with --advertise for a listener", id, founders.size());
+        }
+        if (shard != null || advertisedAddress != null) {
+            throw invalidArgument("--shard and --advertise are for listeners, but id=%d is in --members", id);
+        }
+        return founders.get(id - 1);
     }
 }

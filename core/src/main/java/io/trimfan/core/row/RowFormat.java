@@ -94,6 +94,11 @@ public final class RowFormat {
         return layoutIds;
     }
 
+    public static long readRevision(byte[] bytes) {
+        checkHeader(bytes);
+        return Bytes.getLong(bytes, REVISION_OFFSET);
+    }
+
     static void checkVersion(String description, int version) {
         if (version != VERSION) {
             throw new TrimfanException(

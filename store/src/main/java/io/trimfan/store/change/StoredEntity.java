@@ -1,5 +1,13 @@
 package io.trimfan.store.change;
 
+import io.trimfan.core.Bytes;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * All that a store keeps of one entity. Nobody modifies the arrays.
  *
@@ -9,6 +17,42 @@ package io.trimfan.store.change;
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would double the cost of a bulk load.
 public record StoredEntity(byte[] row, byte[] metadata) {
     public static final StoredEntity ABSENT = new StoredEntity(new byte[0], new byte[0]);
+
+    /** The first byte of an encoding with metadata. A row starts with its format version, which is lower. */
+    private static final byte METADATA_MARKER = (byte) 0x80;
+
+    private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+    /** The inverse of {@link #encode}. Takes ownership of {@code bytes}, which is null if nothing is stored. */
+    public static StoredEntity decode(byte @Nullable [] bytes) {
+        if (bytes == null) {
+            return ABSENT;
+        }
+        if (bytes.length < HEADER_BYTES || bytes[0] != METADATA_MARKER) {
+            return ofRow(bytes);
+        }
+        int metadataSize = Bytes.getInt(bytes, 1);
+        if (metadataSize < 0 || metadataSize > bytes.length - HEADER_BYTES) {
+            throw new TrimfanException(
+                    Code.DATA_LOSS, "stored entity of %d bytes ends inside its metadata", bytes.length);
+        }
+        int rowOffset = HEADER_BYTES + metadataSize;
+        return new StoredEntity(
+                Arrays.copyOfRange(bytes, rowOffset, bytes.length), Arrays.copyOfRange(bytes, HEADER_BYTES, rowOffset));
+    }
+
+    /** Returns the row itself if there is no metadata; otherwise a marker, the int32 size of the metadata, it, and the row. */
+    public byte[] encode() {
+        return metadata.length == 0
+                ? row
+                : ByteBuffer.allocate(HEADER_BYTES + metadata.length + row.length)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .put(METADATA_MARKER)
+                        .putInt(metadata.length)
+                        .put(metadata)
+                        .put(row)
+                        .array();
+    }
 
     public static StoredEntity ofRow(byte[] row) {
         return new StoredEntity(row, ABSENT.metadata);

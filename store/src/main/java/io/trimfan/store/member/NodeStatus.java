@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storeId null until the node has joined a store
  * @param readable whether the node serves rows, which requires a proof under 30 s old
- * @param writable whether a write through this node was committed in the last 3 s
+ * @param writable whether, in the last 3 s, the node has reached its leader and applied a new log entry
  * @param voting whether the node is a voter and its vote guard lets it vote
  * @param proofAgeMs how long ago the node last had every committed change, or null if it has no proof
  * @param detail why the node is not readable, writable or voting; otherwise empty
@@ -32,6 +32,13 @@ public record NodeStatus(
         @Nullable Long proofAgeMs,
         String detail,
         List<StoreMember> members) {
+    /** Returns the voters of this node's shard. */
+    public List<StoreMember> selectVoters() {
+        return members.stream()
+                .filter(member -> member.shard() == shard && member.voter())
+                .toList();
+    }
+
     /** A node's role in its shard. */
     public enum RaftRole {
         STARTING,

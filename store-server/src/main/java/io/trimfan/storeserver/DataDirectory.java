@@ -1,0 +1,190 @@
+package io.trimfan.storeserver;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import io.trimfan.core.Json;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.member.NodeIdentity;
+import io.trimfan.store.member.StoreMember;
+import io.trimfan.storeserver.state.SnapshotFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's data directory, locked against other processes. */
+final class DataDirectory implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+
+    /** The version of the directory's layout, and of the keys and values in its database. */
+    private static final int FORMAT_VERSION = 1;
+
+    /** The content of {@code identity.json}. The checksum tells a damaged file from another node's or release's. */
+    private record Envelope(String checksum, JsonNode identity) {
+        static Envelope of(JsonNode identity) {
+            return new Envelope(
+                    Hashing.crc32c().hashBytes(Json.toBytes(identity)).toString(), identity);
+        }
+    }
+
+    /** The store's ID derives from {@code founderDiskIds}, which is empty until the node has joined a store. */
+    private record Document(
+            int version, int nodeId, int shard, int founderCount, UUID diskId, List<UUID> founderDiskIds) {}
+
+    private final StoreNodeOptions options;
+    private final Path identityFile;
+    private final FileChannel lockChannel;
+    private volatile Document document;
+    private volatile @Nullable NodeIdentity identity;
+
+    DataDirectory(StoreNodeOptions options) throws IOException {
+        this.options = options;
+        Path root = Files.createDirectories(options.dataDirectory());
+        identityFile = root.resolve("identity.json");
+        lockChannel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (lockChannel.tryLock() == null) {
+                throw new TrimfanException(Code.FAILED_PRECONDITION, "another process uses %s", root);
+            }
+            if (Files.exists(root.resolve("appendonlydir"))) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "%s holds a Valkey store; use an empty directory, and move the rows with: trimfan features copy",
+                        root);
+            }
+            Document stored = readDocument(identityFile, options);
+            document = stored != null ? stored : writeDocument(identityFile, options, UUID.randomUUID(), List.of());
+            identity = deriveIdentity(options, document);
+        } catch (IOException | RuntimeException e) {
+            lockChannel.close();
+            throw e;
+        }
+    }
+
+    private static @Nullable Document readDocument(Path file, StoreNodeOptions options) throws IOException {
+        if (!Files.exists(file)) {
+            return null;
+        }
+        JsonNode content = unwrapEnvelope(Files.readAllBytes(file));
+        if (content == null) {
+            LOG.warn("{} is damaged, so this node asks the others for its identity", file);
+            return null;
+        }
+        if (content.path("version").asInt() != FORMAT_VERSION) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "%s has version=%s, expected %d",
+                    file,
+                    content.path("version"),
+                    FORMAT_VERSION);
+        }
+        Document stored = Json.MAPPER.treeToValue(content, Document.class);
+        StoreMember self = options.self();
+        if (stored.nodeId != self.id()
+                || stored.shard != self.shard()
+                || stored.founderCount != options.founders().size()) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "%s belongs to id=%d in shard=%d with %d members, but the options give id=%d in shard=%d with %d members",
+                    options.dataDirectory(),
+                    stored.nodeId,
+                    stored.shard,
+                    stored.founderCount,
+                    self.id(),
+                    self.shard(),
+                    options.founders().size());
+        }
+        return stored;
+    }
+
+    private static @Nullable JsonNode unwrapEnvelope(byte[] json) {
+        try {
+            Envelope envelope = Json.parse(json, Envelope.class, "identity.json");
+            return envelope.equals(Envelope.of(envelope.identity)) ? envelope.identity : null;
+        } catch (TrimfanException _) {
+            return null;
+        }
+    }
+
+    private static Document writeDocument(Path file, StoreNodeOptions options, UUID diskId, List<UUID> founderDiskIds)
+            throws IOException {
+        Document written = new Document(
+                FORMAT_VERSION,
+                options.self().id(),
+                options.self().shard(),
+                options.founders().size(),
+                diskId,
+                founderDiskIds);
+        Path temporaryFile = file.resolveSibling("identity.tmp");
+        SnapshotFiles.syncFile(Files.write(temporaryFile, Json.toBytes(Envelope.of(Json.MAPPER.valueToTree(written)))));
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        SnapshotFiles.syncFile(options.dataDirectory());
+        return written;
+    }
+
+    private static @Nullable NodeIdentity deriveIdentity(StoreNodeOptions options, Document document) {
+        return document.founderDiskIds.isEmpty()
+                ? null
+                : new NodeIdentity(
+                        UUID.nameUUIDFromBytes(Json.toBytes(document.founderDiskIds)),
+                        options.getShardCount(),
+                        document.shard,
+                        document.nodeId);
+    }
+
+    /** Returns the random ID that this directory got when it was empty. */
+    UUID getDiskId() {
+        return document.diskId;
+    }
+
+    List<UUID> getFounderDiskIds() {
+        return document.founderDiskIds;
+    }
+
+    @Nullable
+    NodeIdentity findIdentity() {
+        return identity;
+    }
+
+    void joinStore(List<UUID> founderDiskIds) throws IOException {
+        Document joined = writeDocument(identityFile, options, getDiskId(), founderDiskIds);
+        document = joined;
+        identity = deriveIdentity(options, joined);
+        LOG.info("This is {}", identity);
+    }
+
+    Path getRaftDirectory() {
+        return options.dataDirectory().toAbsolutePath().normalize().resolve("raft");
+    }
+
+    Path getRowsDirectory() {
+        return getRaftDirectory().resolveSibling("rows");
+    }
+
+    long getFreeBytes() {
+        return options.dataDirectory().toFile().getUsableSpace();
+    }
+
+    /** Deletes the log and the snapshots atomically, by moving them among the temporary files first. */
+    void discardReplica() throws IOException {
+        FileUtils.deleteFully(getRowsDirectory());
+        if (Files.exists(getRaftDirectory())) {
+            Files.move(getRaftDirectory(), getRowsDirectory());
+            FileUtils.deleteFully(getRowsDirectory());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+}

@@ -1,0 +1,138 @@
+package io.trimfan.storeserver;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.store.member.NodeIdentity;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.storeserver.raft.RaftReplica;
+import io.trimfan.storeserver.raft.ReplicaEvents;
+import io.trimfan.storeserver.state.ShardReader;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Serves clients from whichever replica the supervisor has open. */
+final class LocalReplica implements ShardReplica {
+    private static final int MAX_SCAN_COUNT = 4;
+    private static final Duration SCAN_PROOF_TIMEOUT = Duration.ofSeconds(3);
+
+    private final DataDirectory directory;
+    private final ReplicaSupervisor supervisor;
+    private final ReplicaEvents events;
+    private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT);
+
+    LocalReplica(DataDirectory directory, ReplicaSupervisor supervisor, ReplicaEvents events) {
+        this.directory = directory;
+        this.supervisor = supervisor;
+        this.events = events;
+    }
+
+    @Override
+    public @Nullable NodeIdentity findIdentity() {
+        return directory.findIdentity();
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        return supervisor.getStatus();
+    }
+
+    @Override
+    public @Nullable Proof findProof() {
+        RaftReplica replica = supervisor.findReplica();
+        return replica == null ? null : replica.getProofs().findProof();
+    }
+
+    @Override
+    public Rows readRows(Scope[] scopes, long[] ids) {
+        events.rowsRead().increment(ids.length);
+        return readWithProof((reader, proof) -> new Rows(proof, reader.readRows(scopes, ids)));
+    }
+
+    @Override
+    public byte @Nullable [] readLayout(long layoutId) {
+        return readWithProof((reader, _) -> Optional.ofNullable(reader.readLayout(layoutId)))
+                .orElse(null);
+    }
+
+    @Override
+    public long[] sampleIds(Scope scope, int maxIdCount) {
+        return readWithProof((reader, _) -> reader.sampleIds(scope, maxIdCount));
+    }
+
+    @Override
+    public ChangePage readChanges(long afterIndex, int maxEntityCount) {
+        return readWithProof((reader, proof) -> reader.readChanges(afterIndex, maxEntityCount, proof));
+    }
+
+    /** Takes the proof first, so that the rows are at least as new as it says. */
+    private <T> T readWithProof(BiFunction<ShardReader, Proof, T> query) {
+        RaftReplica replica = getReplica();
+        Proof proof = replica.getProofs().findProof();
+        if (proof == null) {
+            throw describeUnavailability();
+        }
+        try (ShardReader reader = replica.openReader()) {
+            return query.apply(reader, proof);
+        }
+    }
+
+    @Override
+    public void addProgressListener(Runnable listener) {
+        events.progressListeners().add(listener);
+    }
+
+    @Override
+    public CompletableFuture<Commit> submitBatch(byte[] encodedBatch) {
+        try {
+            return getReplica().getForwarder().submitBatch(encodedBatch);
+        } catch (TrimfanException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Scan> openScan() {
+        long startNanos = System.nanoTime();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    if (!scanPermits.tryAcquire()) {
+                        throw new TrimfanException(
+                                Code.RESOURCE_EXHAUSTED,
+                                "the store node has its limit of %d open scans",
+                                MAX_SCAN_COUNT);
+                    }
+                    try {
+                        RaftReplica replica = getReplica();
+                        if (!replica.getProofs().awaitProof(startNanos, SCAN_PROOF_TIMEOUT)) {
+                            throw describeUnavailability();
+                        }
+                        try (ShardReader reader = replica.openReader()) {
+                            return reader.openScan(scanPermits::release);
+                        }
+                    } catch (RuntimeException e) {
+                        scanPermits.release();
+                        throw e;
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
+    RaftReplica getReplica() {
+        RaftReplica replica = supervisor.findReplica();
+        if (replica == null) {
+            throw describeUnavailability();
+        }
+        return replica;
+    }
+
+    private TrimfanException describeUnavailability() {
+        NodeStatus status = getStatus();
+        return new TrimfanException(
+                Code.UNAVAILABLE, "store node %d is not ready: %s", status.nodeId(), status.detail());
+    }
+}

@@ -1,0 +1,218 @@
+package io.trimfan.storeserver;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.store.member.NodeIdentity;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.member.NodeStatus.RaftRole;
+import io.trimfan.storeserver.peer.PeerClient;
+import io.trimfan.storeserver.raft.LogState;
+import io.trimfan.storeserver.raft.PeerMonitor;
+import io.trimfan.storeserver.raft.PeerState;
+import io.trimfan.storeserver.raft.RaftReplica;
+import io.trimfan.storeserver.raft.ReplicaEvents;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's replica running, on its own thread. It joins the store, opens the replica, polls the other nodes, and
+ * reopens the replica after a failure. A replica that keeps failing is deleted and copied from the leader, but only
+ * while the other voters have a leader without it.
+ */
+final class ReplicaSupervisor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration REOPEN_DELAY = Duration.ofSeconds(1);
+
+    /** A replica that has run this long does not count its earlier failures. */
+    private static final Duration STABLE_TIME = Duration.ofMinutes(1);
+
+    private static final int FAILURES_BEFORE_DISCARD = 2;
+    private static final long MIN_FREE_BYTES = 32 << 20;
+
+    private final StoreNodeOptions options;
+    private final DataDirectory directory;
+    private final PeerClient peers;
+    private final ReplicaEvents events;
+    private final PeerMonitor monitor;
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final Thread thread =
+            Thread.ofPlatform().name("store-supervisor").daemon().unstarted(this::superviseReplica);
+
+    private volatile @Nullable RaftReplica replica;
+
+    /** Why there is no replica, or null while one is being opened. */
+    private volatile @Nullable String failure;
+
+    private volatile boolean overridden;
+    private volatile int failureCount;
+    private long lastTransitionNanos;
+
+    ReplicaSupervisor(StoreNodeOptions options, DataDirectory directory, PeerClient peers, ReplicaEvents events) {
+        this.options = options;
+        this.directory = directory;
+        this.peers = peers;
+        this.events = events;
+        monitor = new PeerMonitor(options, peers, events);
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    private void superviseReplica() {
+        do {
+            try {
+                runStep();
+            } catch (IOException | RuntimeException e) {
+                handleFailure(e);
+            }
+        } while (!Uninterruptibles.awaitUninterruptibly(stopSignal, POLL_INTERVAL));
+    }
+
+    private void runStep() throws IOException {
+        NodeIdentity identity = directory.findIdentity();
+        if (identity == null) {
+            List<UUID> store = StoreJoin.selectStore(
+                    options, directory.getDiskId(), monitor.fetchAllStates(getPeerState()), overridden);
+            if (store != null) {
+                directory.joinStore(store);
+            }
+            return;
+        }
+        if (replica == null && (failure == null || System.nanoTime() - lastTransitionNanos > REOPEN_DELAY.toNanos())) {
+            openReplica(identity);
+        }
+        RaftReplica current = replica;
+        if (current != null) {
+            current.maintainReplica();
+        }
+        monitor.startRound(identity, this::getPeerState, current == null ? (_, _) -> {} : current::onRoundProgress);
+    }
+
+    private void openReplica(NodeIdentity identity) throws IOException {
+        Files.createDirectories(options.dataDirectory());
+        if (isDiskFull()) {
+            failure = "the disk has %d free bytes, expected at least %d"
+                    .formatted(directory.getFreeBytes(), MIN_FREE_BYTES);
+            return;
+        }
+        if (failureCount >= FAILURES_BEFORE_DISCARD
+                && (overridden || monitor.hasConfirmedLeaderSince(lastTransitionNanos))) {
+            LOG.warn("Deleting this replica to copy it from the leader, because {}", failure);
+            directory.discardReplica();
+            failureCount = 0;
+        }
+        failure = null;
+        lastTransitionNanos = System.nanoTime();
+        RaftReplica opened = new RaftReplica(
+                options, identity, directory.getRaftDirectory(), directory.getRowsDirectory(), peers, events);
+        synchronized (this) {
+            if (overridden) {
+                opened.overrideGuard();
+            }
+            overridden = false;
+            replica = opened;
+        }
+    }
+
+    private void handleFailure(Exception cause) {
+        String description = "the replica failed: " + Throwables.getRootCause(cause);
+        LOG.error("Restarting, because {}", description, failureCount < FAILURES_BEFORE_DISCARD ? cause : null);
+        RaftReplica failed = replica;
+        boolean wasStable = failed != null && System.nanoTime() - lastTransitionNanos > STABLE_TIME.toNanos();
+        int earlierCount = wasStable ? 0 : failureCount;
+        failureCount = isDiskFull() ? earlierCount : earlierCount + 1;
+        replica = null;
+        failure = description;
+        events.replicaRestarts().increment();
+        if (failed != null) {
+            failed.close();
+        }
+        lastTransitionNanos = System.nanoTime();
+    }
+
+    private boolean isDiskFull() {
+        return directory.getFreeBytes() < MIN_FREE_BYTES;
+    }
+
+    /** Lets this node vote without the voters that do not respond, and with an empty replica if its own is damaged. */
+    synchronized void overrideGuard() {
+        LOG.warn("The operator overrides the vote guard, which may lose acknowledged writes");
+        RaftReplica current = replica;
+        if (current != null) {
+            current.overrideGuard();
+        } else {
+            overridden = true;
+        }
+    }
+
+    @Nullable
+    RaftReplica findReplica() {
+        return replica;
+    }
+
+    PeerMonitor getMonitor() {
+        return monitor;
+    }
+
+    PeerState getPeerState() {
+        RaftReplica current = replica;
+        // The other voters need a response to elect the leader from which a lost replica is copied.
+        LogState lostLog =
+                failure != null && (failureCount >= FAILURES_BEFORE_DISCARD || isDiskFull()) ? LogState.LOST : null;
+        return new PeerState(
+                getStatus(),
+                directory.getDiskId(),
+                directory.getFounderDiskIds(),
+                current != null ? current.findLogState() : lostLog);
+    }
+
+    NodeStatus getStatus() {
+        RaftReplica current = replica;
+        if (current != null) {
+            return current.getStatus(monitor.getMembersOfOtherShards());
+        }
+        NodeIdentity identity = directory.findIdentity();
+        String detail = Objects.requireNonNullElse(
+                failure,
+                identity != null
+                        ? "loading the replica"
+                        : "the disk is empty: waiting for all members to create the store, or for two nodes of this shard to join it");
+        return new NodeStatus(
+                identity == null ? null : identity.storeId(),
+                options.self().id(),
+                options.self().shard(),
+                options.getShardCount(),
+                RaftRole.STARTING,
+                false,
+                false,
+                false,
+                null,
+                0,
+                -1,
+                null,
+                detail,
+                options.founders());
+    }
+
+    @Override
+    public void close() {
+        stopSignal.countDown();
+        Uninterruptibles.joinUninterruptibly(thread);
+        RaftReplica current = replica;
+        if (current != null) {
+            current.resignLeadership();
+            replica = null;
+            current.close();
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package io.trimfan.storeserver;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.node.Credentials;
+import io.trimfan.node.Role;
+import io.trimfan.store.member.NodeIdentity;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.member.NodeStatus.RaftRole;
+import io.trimfan.store.member.StoreMember;
+import io.trimfan.storeserver.peer.PeerClient;
+import io.trimfan.storeserver.peer.PeerMethod;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator asks of a running store. Its methods block. */
+public final class StoreAdministration {
+    private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+    /** A member, with its status or else the reason why it has none. */
+    public record NodeReport(
+            StoreMember member,
+            @Nullable NodeStatus status,
+            @Nullable String error) {}
+
+    /**
+     * The health of one shard.
+     *
+     * @param redundant whether the shard has several voters, and all of them vote and follow the log
+     */
+    public record ShardReport(
+            int shard, boolean readable, boolean writable, boolean redundant, List<NodeReport> nodes) {}
+
+    /** The health of a store. {@code storeId} is null until the store is created. */
+    public record StoreReport(@Nullable UUID storeId, List<ShardReport> shards) {}
+
+    private final List<HostAndPort> seeds;
+    private final Credentials credentials;
+    private final Function<HostAndPort, NodeStatus> statusFetcher;
+
+    /** {@code seeds} are the client ports of any of the store's nodes. */
+    public StoreAdministration(
+            List<HostAndPort> seeds, Credentials credentials, Function<HostAndPort, NodeStatus> statusFetcher) {
+        this.seeds = seeds;
+        this.credentials = credentials;
+        this.statusFetcher = statusFetcher;
+    }
+
+    /** Asks every member of the store that most of the seeds belong to. */
+    public StoreReport fetchReport() {
+        Survey survey = new Survey();
+        List<NodeStatus> seedStatuses = survey.fetchStatuses(seeds.stream());
+        if (seedStatuses.isEmpty()) {
+            throw new TrimfanException(
+                    Code.UNAVAILABLE, "no node of the store responds: %s", survey.describeFailure(seeds.getFirst()));
+        }
+        List<UUID> storeIds = seedStatuses.stream()
+                .map(NodeStatus::storeId)
+                .filter(Objects::nonNull)
+                .toList();
+        UUID storeId = storeIds.stream()
+                .max(Comparator.comparingInt(id -> Collections.frequency(storeIds, id)))
+                .orElse(null);
+        Predicate<NodeStatus> isInStore = status -> Objects.equals(status.storeId(), storeId);
+        List<NodeStatus> statuses = survey
+                .fetchStatuses(seedStatuses.stream()
+                        .filter(isInStore)
+                        .flatMap(status -> status.members().stream())
+                        .map(StoreAdministration::getAddress))
+                .stream()
+                .filter(isInStore)
+                .toList();
+        return new StoreReport(
+                storeId,
+                IntStream.range(0, statuses.getFirst().shardCount())
+                        .mapToObj(shard -> {
+                            NodeStatus newest = Collections.max(
+                                    statuses,
+                                    Comparator.comparing((NodeStatus status) -> status.shard() == shard)
+                                            .thenComparingLong(NodeStatus::appliedIndex));
+                            return summarizeShard(
+                                    shard,
+                                    newest.members().stream()
+                                            .filter(member -> member.shard() == shard)
+                                            .map(member -> survey.reportNode(member, storeId))
+                                            .toList());
+                        })
+                        .toList());
+    }
+
+    private static ShardReport summarizeShard(int shard, List<NodeReport> nodes) {
+        List<NodeStatus> statuses =
+                nodes.stream().map(NodeReport::status).filter(Objects::nonNull).toList();
+        List<NodeReport> voters =
+                nodes.stream().filter(node -> node.member.voter()).toList();
+        boolean redundant = voters.size() > 1
+                && voters.stream()
+                        .allMatch(node -> node.status != null && node.status.voting() && node.status.writable());
+        return new ShardReport(
+                shard,
+                statuses.stream().anyMatch(NodeStatus::readable),
+                statuses.stream().anyMatch(NodeStatus::writable),
+                redundant,
+                nodes);
+    }
+
+    /** Makes the listener {@code newId} a voter of its shard in place of {@code oldId}. Safe to repeat. */
+    public void replaceVoter(int oldId, int newId) {
+        NodeReport leader = findShard(newId).nodes.stream()
+                .filter(node -> node.status != null && node.status.role() == RaftRole.LEADER && node.status.writable())
+                .findAny()
+                .orElseThrow(() -> new TrimfanException(Code.UNAVAILABLE, "the shard of node %d has no leader", newId));
+        callNode(
+                leader,
+                PeerMethod.REPLACE_VOTER,
+                ByteBuffer.allocate(2 * Integer.BYTES)
+                        .putInt(oldId)
+                        .putInt(newId)
+                        .array());
+    }
+
+    /** Lets a node vote without the voters that it cannot reach, until it restarts. Their writes may be lost. */
+    public void overrideVoteGuard(int nodeId) {
+        NodeReport node = findShard(nodeId).nodes.stream()
+                .filter(report -> report.member.id() == nodeId)
+                .findAny()
+                .orElseThrow();
+        if (node.status != null && node.status.writable()) {
+            throw new TrimfanException(Code.FAILED_PRECONDITION, "node %d can write, so it needs no override", nodeId);
+        }
+        callNode(node, PeerMethod.OVERRIDE_GUARD, new byte[0]);
+    }
+
+    private ShardReport findShard(int nodeId) {
+        return fetchReport().shards.stream()
+                .filter(shard -> shard.nodes.stream().anyMatch(node -> node.member.id() == nodeId))
+                .findAny()
+                .orElseThrow(() -> new TrimfanException(Code.NOT_FOUND, "the store has no member with id=%d", nodeId));
+    }
+
+    private void callNode(NodeReport node, PeerMethod method, byte[] body) {
+        NodeStatus status = node.status;
+        if (status == null) {
+            throw new TrimfanException(Code.UNAVAILABLE, "node %d: %s", node.member.id(), node.error);
+        }
+        UUID storeId = status.storeId();
+        try (PeerClient client = new PeerClient(credentials, Role.ADMIN)) {
+            client.call(
+                    node.member,
+                    storeId == null
+                            ? null
+                            : new NodeIdentity(storeId, status.shardCount(), status.shard(), status.nodeId()),
+                    method,
+                    body,
+                    TIMEOUT);
+        }
+    }
+
+    private static HostAndPort getAddress(StoreMember member) {
+        return HostAndPort.fromParts(member.host(), member.port());
+    }
+
+    /** The responses for one report. Each address is asked once. */
+    private final class Survey {
+        private final Map<HostAndPort, CompletableFuture<NodeStatus>> responses = new HashMap<>();
+
+        /** Asks {@code addresses} concurrently, and returns every status that this survey has received. */
+        @CanIgnoreReturnValue
+        List<NodeStatus> fetchStatuses(Stream<HostAndPort> addresses) {
+            try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                addresses
+                        .filter(address -> !responses.containsKey(address))
+                        .forEach(address -> responses.put(
+                                address, CompletableFuture.supplyAsync(() -> statusFetcher.apply(address), executor)));
+            }
+            return responses.values().stream()
+                    .filter(response -> !response.isCompletedExceptionally())
+                    .map(CompletableFuture::join)
+                    .toList();
+        }
+
+        NodeReport reportNode(StoreMember member, @Nullable UUID storeId) {
+            fetchStatuses(Stream.of(getAddress(member)));
+            CompletableFuture<NodeStatus> response = requireNonNull(responses.get(getAddress(member)));
+            if (response.isCompletedExceptionally()) {
+                return new NodeReport(member, null, describeFailure(getAddress(member)));
+            }
+            NodeStatus status = response.join();
+            return status.nodeId() == member.id()
+                            && (status.storeId() == null || status.storeId().equals(storeId))
+                    ? new NodeReport(member, status, null)
+                    : new NodeReport(
+                            member,
+                            null,
+                            "its address belongs to node %d of store %s".formatted(status.nodeId(), status.storeId()));
+        }
+
+        String describeFailure(HostAndPort address) {
+            return String.valueOf(
+                    requireNonNull(responses.get(address)).exceptionNow().getMessage());
+        }
+    }
+}

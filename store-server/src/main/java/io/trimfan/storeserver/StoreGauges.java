@@ -1,0 +1,46 @@
+package io.trimfan.storeserver;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.member.NodeStatus.RaftRole;
+import io.trimfan.storeserver.raft.RaftReplica;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/** The gauges of a store node, which are computed on each scrape. */
+final class StoreGauges {
+    private StoreGauges() {}
+
+    static void register(MeterRegistry registry, Tags tags, ReplicaSupervisor supervisor, DataDirectory directory) {
+        Map<String, ToDoubleFunction<NodeStatus>> gauges = new HashMap<>();
+        gauges.put("readable", status -> status.readable() ? 1 : 0);
+        gauges.put("writable", status -> status.writable() ? 1 : 0);
+        gauges.put("leader", status -> status.role() == RaftRole.LEADER ? 1 : 0);
+        gauges.put("voting", status -> status.voting() ? 1 : 0);
+        gauges.put("vote.guard.waiting", _ -> {
+            RaftReplica replica = supervisor.findReplica();
+            return replica != null && replica.isGuardWaiting() ? 1 : 0;
+        });
+        gauges.put(
+                "proof.age.seconds",
+                status -> status.proofAgeMs() == null ? Double.POSITIVE_INFINITY : status.proofAgeMs() / 1000.0);
+        gauges.put("applied.index", status -> (double) status.appliedIndex());
+        gauges.put("term", status -> (double) status.term());
+        gauges.put("voters", status -> status.selectVoters().size());
+        gauges.put(
+                "healthy.voters",
+                status -> status.role() != RaftRole.LEADER
+                        ? 0
+                        : (double) status.selectVoters().stream()
+                                .filter(supervisor.getMonitor()::isHealthy)
+                                .count());
+        gauges.put("disk.free.bytes", _ -> (double) directory.getFreeBytes());
+        gauges.forEach((name, function) -> Gauge.builder(
+                        "trimfan.store." + name, () -> function.applyAsDouble(supervisor.getStatus()))
+                .tags(tags)
+                .register(registry));
+    }
+}

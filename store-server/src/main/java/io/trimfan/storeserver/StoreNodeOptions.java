@@ -1,0 +1,71 @@
+package io.trimfan.storeserver;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import io.trimfan.node.Credentials;
+import io.trimfan.store.member.StoreMember;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * The configuration of a store node.
+ *
+ * @param self one of the {@code founders}, or a node that starts as a listener
+ * @param founders the voters that the store is created with, in order of ID
+ * @param host the address to listen on
+ * @param cacheBytes the limit of RocksDB's block cache
+ * @param snapshotBytes how much log is applied between two snapshots
+ * @param voteGuard false only to show that a check detects lost writes
+ */
+public record StoreNodeOptions(
+        StoreMember self,
+        List<StoreMember> founders,
+        Path dataDirectory,
+        String host,
+        Credentials credentials,
+        long cacheBytes,
+        long snapshotBytes,
+        boolean voteGuard) {
+    public static final int VOTERS_PER_SHARD = 3;
+    public static final int MAX_SHARD_COUNT = 64;
+
+    public StoreNodeOptions {
+        credentials.checkBindAddress(host);
+        if (self.shard() < 0 || self.shard() > founders.getLast().shard()) {
+            throw invalidArgument(
+                    "shard=%d, expected 0 to %d",
+                    self.shard(), founders.getLast().shard());
+        }
+        if (cacheBytes < 0 || snapshotBytes < 0) {
+            throw invalidArgument(
+                    "the cache has %d bytes and a snapshot interval %d, expected at least 0",
+                    cacheBytes, snapshotBytes);
+        }
+    }
+
+    /** Numbers {@code addresses} from 1, and gives every three of them a shard. */
+    public static List<StoreMember> parseFounders(List<String> addresses) {
+        int count = addresses.size();
+        if (count == 0 || (count != 1 && count % VOTERS_PER_SHARD != 0) || count > VOTERS_PER_SHARD * MAX_SHARD_COUNT) {
+            throw invalidArgument(
+                    "there are %d members, expected 1, or %d for each of up to %d shards",
+                    count, VOTERS_PER_SHARD, MAX_SHARD_COUNT);
+        }
+        if (Set.copyOf(addresses).size() < count) {
+            throw invalidArgument("the members %s name an address twice", addresses);
+        }
+        return IntStream.range(0, count)
+                .mapToObj(index -> StoreMember.parse(index + 1, index / VOTERS_PER_SHARD, addresses.get(index), true))
+                .toList();
+    }
+
+    public int getShardCount() {
+        return founders.getLast().shard() + 1;
+    }
+
+    public List<StoreMember> getFounders(int shard) {
+        return founders.stream().filter(founder -> founder.shard() == shard).toList();
+    }
+}

@@ -1,0 +1,28 @@
+package io.trimfan.storeserver.raft;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's Raft state, as other nodes read it.
+ *
+ * @param termTrusted whether the node's vote guard rules out that it has forgotten a later term
+ * @param leaderCommitIndex the commit index, if the node is a leader that has committed an entry of its own term
+ * @param voterSets the node IDs of the voters: two sets while the voters change, and otherwise one
+ */
+public record LogState(
+        long term,
+        LogPosition lastEntry,
+        boolean termTrusted,
+        @Nullable Long leaderCommitIndex,
+        List<Set<Integer>> voterSets) {
+    /** The state of a node that cannot use its disk. */
+    public static final LogState LOST = new LogState(0, LogPosition.NONE, false, null, List.of());
+
+    Set<Integer> collectVoterIds() {
+        return voterSets.stream().flatMap(Set::stream).collect(Collectors.toCollection(TreeSet::new));
+    }
+}

@@ -1,0 +1,180 @@
+package io.trimfan.storeserver.raft;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.util.concurrent.RateLimiter;
+import io.trimfan.core.Json;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.store.member.NodeIdentity;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.member.StoreMember;
+import io.trimfan.storeserver.StoreNodeOptions;
+import io.trimfan.storeserver.peer.PeerClient;
+import io.trimfan.storeserver.peer.PeerMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Polls the other nodes. Their responses feed the vote guard, the proofs and the list of members. Thread-safe. */
+public final class PeerMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration MAX_HEALTHY_AGE = Duration.ofSeconds(3);
+    private static final double WARNINGS_PER_SECOND = 1.0 / 30;
+
+    /** A later release may add keys. */
+    private static final ObjectMapper MAPPER =
+            Json.MAPPER.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private final StoreNodeOptions options;
+    private final PeerClient peers;
+    private final ReplicaEvents events;
+
+    /** For each shard, the status with the highest applied index, whose list of that shard's members is the newest. */
+    private final Map<Integer, NodeStatus> newestStatuses = new ConcurrentHashMap<>();
+
+    private final Map<Integer, Long> healthyNanosByNodeId = new ConcurrentHashMap<>();
+    private final AtomicInteger roundCount = new AtomicInteger();
+    private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
+    private volatile long leaderConfirmedNanos = System.nanoTime();
+
+    public PeerMonitor(StoreNodeOptions options, PeerClient peers, ReplicaEvents events) {
+        this.options = options;
+        this.peers = peers;
+        this.events = events;
+    }
+
+    /** Polls this shard's voters and one voter of another shard, and calls {@code listener} after each response. */
+    public void startRound(
+            NodeIdentity identity,
+            Supplier<PeerState> ownState,
+            BiConsumer<PollRound, Map<Integer, NodeStatus>> listener) {
+        long startNanos = System.nanoTime();
+        Map<Integer, LogState> states = new ConcurrentHashMap<>();
+        Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
+        Consumer<PeerState> recorder = state -> {
+            NodeStatus status = state.status();
+            recordStatus(status, startNanos);
+            if (status.shard() == identity.shard() && state.log() != null) {
+                statuses.put(status.nodeId(), status);
+                states.put(status.nodeId(), state.log());
+                PollRound round = new PollRound(startNanos, new HashMap<>(states));
+                if (round.findConfirmedLeader() != null) {
+                    leaderConfirmedNanos = startNanos;
+                }
+                listener.accept(round, statuses);
+            }
+        };
+        recorder.accept(ownState.get());
+        List<StoreMember> targets = new ArrayList<>(listTargets(identity.shard()));
+        int otherShard = Math.floorMod(roundCount.incrementAndGet(), identity.shardCount());
+        if (otherShard != identity.shard()) {
+            List<StoreMember> voters = listTargets(otherShard);
+            targets.add(voters.get(ThreadLocalRandom.current().nextInt(voters.size())));
+        }
+        for (StoreMember target : targets) {
+            Tasks.EXECUTOR.execute(() -> fetchState(target).ifPresent(state -> {
+                UUID storeId = state.status().storeId();
+                if (identity.storeId().equals(storeId) && state.status().nodeId() != identity.nodeId()) {
+                    recorder.accept(state);
+                } else if (storeId != null
+                        && !state.diskId().equals(ownState.get().diskId())) {
+                    events.peerRejections().increment();
+                }
+            }));
+        }
+    }
+
+    private void recordStatus(NodeStatus status, long nanos) {
+        newestStatuses.merge(
+                status.shard(), status, (old, _) -> old.appliedIndex() > status.appliedIndex() ? old : status);
+        if (status.voting() && status.writable()) {
+            healthyNanosByNodeId.put(status.nodeId(), nanos);
+        } else {
+            healthyNanosByNodeId.remove(status.nodeId());
+        }
+    }
+
+    /** The founders' addresses are always polled, since the known voters may all have been replaced. */
+    private List<StoreMember> listTargets(int shard) {
+        return Stream.concat(
+                        options.getFounders(shard).stream(), listMembers(shard).filter(StoreMember::voter))
+                .filter(member -> member.id() != options.self().id())
+                .distinct()
+                .toList();
+    }
+
+    private Stream<StoreMember> listMembers(int shard) {
+        NodeStatus status = newestStatuses.get(shard);
+        return (status == null ? options.founders() : status.members())
+                .stream().filter(member -> member.shard() == shard);
+    }
+
+    /** Blocks, and returns {@code ownState} and those of the founders and of the voters that they name, one per node. */
+    public Collection<PeerState> fetchAllStates(PeerState ownState) {
+        Map<UUID, PeerState> statesByDiskId = new HashMap<>(Map.of(ownState.diskId(), ownState));
+        fetchStates(options.founders(), statesByDiskId);
+        fetchStates(
+                statesByDiskId.values().stream()
+                        .flatMap(state -> state.status().selectVoters().stream())
+                        .filter(voter -> voter.id() > options.founders().size())
+                        .distinct()
+                        .toList(),
+                statesByDiskId);
+        return statesByDiskId.values();
+    }
+
+    private void fetchStates(List<StoreMember> members, Map<UUID, PeerState> statesByDiskId) {
+        members.stream()
+                .filter(member -> member.id() != options.self().id())
+                .map(member -> CompletableFuture.supplyAsync(() -> fetchState(member), Tasks.EXECUTOR))
+                .toList()
+                .forEach(response -> response.join().ifPresent(state -> statesByDiskId.put(state.diskId(), state)));
+    }
+
+    private Optional<PeerState> fetchState(StoreMember member) {
+        try {
+            byte[] json = peers.call(member, null, PeerMethod.GET_STATE, new byte[0], POLL_TIMEOUT);
+            return Optional.of(Json.parse(MAPPER, json, PeerState.class, "the state of a store node"));
+        } catch (TrimfanException e) {
+            if (warningLimiter.tryAcquire()) {
+                LOG.warn("Cannot poll node {}: {}", member.id(), e.getMessage());
+            }
+            return Optional.empty();
+        }
+    }
+
+    public List<StoreMember> getMembersOfOtherShards() {
+        return IntStream.range(0, options.getShardCount())
+                .filter(shard -> shard != options.self().shard())
+                .boxed()
+                .flatMap(this::listMembers)
+                .toList();
+    }
+
+    /** Whether {@code voter} has recently reported that it votes and follows the log. */
+    public boolean isHealthy(StoreMember voter) {
+        Long healthyNanos = healthyNanosByNodeId.get(voter.id());
+        return healthyNanos != null && System.nanoTime() - healthyNanos < MAX_HEALTHY_AGE.toNanos();
+    }
+
+    public boolean hasConfirmedLeaderSince(long nanos) {
+        return leaderConfirmedNanos - nanos > 0;
+    }
+}

@@ -1,0 +1,19 @@
+package io.trimfan.storeserver.raft;
+
+import io.trimfan.store.member.NodeStatus;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's response to a poll.
+ *
+ * @param diskId the random ID that the node's data directory got when it was empty
+ * @param founderDiskIds the disk IDs from which the store's ID derives, or empty if the node has joined no store
+ * @param log null while the node is loading its log
+ */
+public record PeerState(
+        NodeStatus status,
+        UUID diskId,
+        List<UUID> founderDiskIds,
+        @Nullable LogState log) {}

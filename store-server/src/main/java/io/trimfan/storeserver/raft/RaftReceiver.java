@@ -1,0 +1,78 @@
+package io.trimfan.storeserver.raft;
+
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.function.CheckedSupplier;
+
+/** Passes the requests of another node's {@link RaftSender} to Ratis, if the vote guard allows them. Its methods block. */
+public final class RaftReceiver {
+    private final RaftServer.Division division;
+    private final RaftServer server;
+    private final VoteGuard guard;
+    private final Semaphore writePermit = new Semaphore(1);
+
+    RaftReceiver(RaftServer.Division division, VoteGuard guard) {
+        this.division = division;
+        this.guard = guard;
+        server = division.getRaftServer();
+    }
+
+    public byte[] handleVoteRequest(byte[] body) throws IOException {
+        RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
+        RaftSender.checkVote(guard, request);
+        // Ratis discards the vote of a node that reports an empty log. The guard has made that vote safe.
+        return server.requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
+    }
+
+    public byte[] handleAppend(byte[] body) throws IOException {
+        AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
+        checkLeader(request.getLeaderTerm());
+        // A retry must not overtake the first attempt, since Ratis acknowledges entries that it has but has not synced.
+        return runExclusively(() -> server.appendEntries(request).toByteArray());
+    }
+
+    public byte[] handleSnapshotChunk(byte[] body) throws IOException {
+        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
+        checkLeader(request.getLeaderTerm());
+        return runExclusively(() -> {
+            if (division.getStateMachine().getLifeCycleState() != LifeCycle.State.RUNNING) {
+                throw new IOException("the previous snapshot is still loading");
+            }
+            if (request.getSnapshotChunk().getRequestIndex() == 0
+                    && request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+                // Ratis keeps the files of interrupted transfers.
+                FileUtils.deleteFully(division.getRaftStorage().getStorageDir().getTmpDir());
+            }
+            return server.installSnapshot(request).toByteArray();
+        });
+    }
+
+    public byte[] handleElectionStart(byte[] body) throws IOException {
+        return server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body))
+                .toByteArray();
+    }
+
+    private byte[] runExclusively(CheckedSupplier<byte[], IOException> handler) throws IOException {
+        if (!writePermit.tryAcquire()) {
+            throw new IOException("an earlier request is still being written");
+        }
+        try {
+            return handler.get();
+        } finally {
+            writePermit.release();
+        }
+    }
+
+    private void checkLeader(long leaderTerm) throws IOException {
+        if (!guard.allowsLeader(leaderTerm)) {
+            throw new IOException("the vote guard rejects a leader with term=" + leaderTerm);
+        }
+    }
+}

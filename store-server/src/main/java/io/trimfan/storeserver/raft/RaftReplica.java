@@ -1,0 +1,251 @@
+package io.trimfan.storeserver.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import io.trimfan.store.member.NodeIdentity;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.member.NodeStatus.RaftRole;
+import io.trimfan.store.member.StoreMember;
+import io.trimfan.storeserver.ShardReplica.Proof;
+import io.trimfan.storeserver.StoreNodeOptions;
+import io.trimfan.storeserver.peer.PeerClient;
+import io.trimfan.storeserver.state.ShardReader;
+import io.trimfan.storeserver.state.ShardStateMachine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's replica from its opening until it fails or the node stops: a Ratis server and its collaborators. Thread-safe. */
+public final class RaftReplica implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
+    private static final Duration MAX_READABLE_AGE = Duration.ofSeconds(30);
+    private static final Duration MAX_WRITABLE_AGE = Duration.ofSeconds(3);
+
+    /** An override first gives the voters that are up the time to respond. */
+    private static final Duration OVERRIDE_DELAY = Duration.ofSeconds(2);
+
+    static {
+        ExitUtils.disableSystemExit();
+    }
+
+    private final StoreMember self;
+    private final NodeIdentity identity;
+    private final VoteGuard guard;
+    private final ProofTracker proofs;
+    private final ShardPeers peers;
+    private final ShardStateMachine stateMachine;
+    private final RaftSender sender;
+    private final RaftServer.Division division;
+    private final RaftReceiver receiver;
+    private final Proposals proposals;
+    private final WriteForwarder forwarder;
+    private final Membership membership;
+    private final SnapshotScheduler snapshots;
+    private final LeaderHandover handover;
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private volatile @Nullable Long overrideNanos;
+
+    /** Loads the snapshot and the log, and throws if they are damaged. */
+    public RaftReplica(
+            StoreNodeOptions options,
+            NodeIdentity identity,
+            Path raftDirectory,
+            Path rowsDirectory,
+            PeerClient client,
+            ReplicaEvents events)
+            throws IOException {
+        this.identity = identity;
+        self = options.self();
+        guard = new VoteGuard(self.id(), options.voteGuard());
+        proofs = new ProofTracker(events::reportProgress);
+        peers = new ShardPeers(identity, options.founders(), client);
+        sender = new RaftSender(peers, guard);
+        stateMachine = new ShardStateMachine(
+                rowsDirectory, options.cacheBytes(), new StateMachineListener(proofs, events, client, failure));
+        division = RatisServers.startServer(options, identity, raftDirectory, stateMachine, sender);
+        RatisClient ratis =
+                new RatisClient(division.getRaftServer(), division.getMemberId().getGroupId());
+        receiver = new RaftReceiver(division, guard);
+        proposals = new Proposals(ratis, sender);
+        forwarder = new WriteForwarder(division.getInfo(), peers, proposals);
+        membership = new Membership(division, ratis, sender, peers);
+        snapshots = new SnapshotScheduler(stateMachine, ratis, sender, options.snapshotBytes());
+        handover = new LeaderHandover(division, ratis, sender);
+    }
+
+    private record StateMachineListener(
+            ProofTracker proofs, ReplicaEvents events, PeerClient client, AtomicReference<@Nullable Throwable> failure)
+            implements ShardStateMachine.Listener {
+        @Override
+        public void onApplied(long index) {
+            proofs.recordAppliedIndex(index);
+        }
+
+        @Override
+        public void onChanges(long changeCount) {
+            events.changesApplied().increment((double) changeCount);
+        }
+
+        @Override
+        public void onSnapshotInstalled() {
+            LOG.info("Installed the leader's snapshot at index {}", proofs.getAppliedIndex());
+            events.snapshotsInstalled().increment();
+        }
+
+        @Override
+        public void onLeaderChanged(RaftPeerId leaderId) {
+            LOG.info("Node {} is the leader", leaderId);
+            client.abortCalls(WriteForwarder.METHODS);
+        }
+
+        @Override
+        public void onFailure(Throwable cause) {
+            failure.compareAndSet(null, cause);
+        }
+    }
+
+    /** Takes the responses so far to a poll that started after this replica was opened.  */
+    public void onRoundProgress(PollRound round, Map<Integer, NodeStatus> statuses) {
+        Long since = overrideNanos;
+        guard.recordRound(round, since != null && round.startNanos() - since > OVERRIDE_DELAY.toNanos());
+        PollRound.Leader leader = round.findConfirmedLeader();
+        if (leader == null) {
+            return;
+        }
+        proofs.recordCommitIndex(leader.commitIndex(), round.startNanos());
+        NodeStatus leaderStatus = requireNonNull(statuses.get(leader.nodeId()));
+        if (leaderStatus.members().stream()
+                .noneMatch(member -> member.id() == self.id() && member.shard() == self.shard())) {
+            leaderStatus.selectVoters().forEach(peers::addMember);
+            membership.requestJoin(self, leader.nodeId());
+        }
+    }
+
+    /** Does the periodic work, and throws if the replica must be reopened. One thread calls it every 200 ms. */
+    public void maintainReplica() throws IOException {
+        if (failure.get() != null || !division.getInfo().isAlive()) {
+            throw new IOException("Ratis has stopped", failure.get());
+        }
+        if (division.getInfo().isFollower()
+                && proofs.findProof() != null
+                && membership.listMembers().contains(self.withVoter(false))) {
+            // Ratis takes the role of a listener only at its start.
+            throw new IOException("this node has become a listener");
+        }
+        sender.sendHeartbeats();
+        handover.checkDisk();
+        membership.removeUnresponsiveListeners();
+        snapshots.takeSnapshotIfDue();
+    }
+
+    /** Returns null between the deletion of the log for a received snapshot and the loading of that snapshot. */
+    public @Nullable LogState findLogState() {
+        DivisionInfo info = division.getInfo();
+        // Read first: a term that is too low can only keep a leader from being confirmed.
+        long term = info.getCurrentTerm();
+        Long commitIndex = info.isLeaderReady() ? division.getRaftLog().getLastCommittedIndex() : null;
+        TermIndex lastLogEntry = division.getRaftLog().getLastEntryTermIndex();
+        if (lastLogEntry == null && stateMachine.getLifeCycleState() != LifeCycle.State.RUNNING) {
+            return null;
+        }
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        LogPosition lastEntry = Comparators.max(
+                LogPosition.of(lastLogEntry), LogPosition.of(snapshot == null ? null : snapshot.getTermIndex()));
+        return new LogState(term, lastEntry, guard.allowsLeader(term), commitIndex, membership.listVoterSets());
+    }
+
+    public NodeStatus getStatus(List<StoreMember> membersOfOtherShards) {
+        DivisionInfo info = division.getInfo();
+        Proof proof = proofs.findProof();
+        Long proofAgeMs = proof == null ? null : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - proof.nanos());
+        boolean readable = proofAgeMs != null && proofAgeMs < MAX_READABLE_AGE.toMillis();
+        boolean writable = proofAgeMs != null
+                && Math.max(proofAgeMs, proofs.getTimeSinceApply().toMillis()) < MAX_WRITABLE_AGE.toMillis();
+        List<StoreMember> members = membership.listMembers();
+        boolean voting =
+                guard.isOpen() && members.stream().anyMatch(member -> member.id() == self.id() && member.voter());
+        RaftPeerId leader = info.getLeaderId();
+        String detail = "";
+        if (!guard.isOpen()) {
+            detail = "the vote guard is waiting for nodes " + guard.getMissingVoterIds();
+        } else if (!writable) {
+            detail = leader == null ? "no leader is known" : "not up to date with a leader that a majority confirms";
+        }
+        return new NodeStatus(
+                identity.storeId(),
+                self.id(),
+                self.shard(),
+                identity.shardCount(),
+                RaftRole.valueOf(info.getCurrentRole().name()),
+                readable,
+                writable,
+                voting,
+                leader == null ? null : ShardPeers.toNodeId(leader),
+                info.getCurrentTerm(),
+                proofs.getAppliedIndex(),
+                proofAgeMs,
+                detail,
+                Stream.concat(members.stream(), membersOfOtherShards.stream()).toList());
+    }
+
+    public boolean isGuardWaiting() {
+        return !guard.isOpen();
+    }
+
+    /** Makes the guard take its floors from the voters that respond now. */
+    public void overrideGuard() {
+        overrideNanos = System.nanoTime();
+        guard.forgetStates();
+    }
+
+    public ShardReader openReader() {
+        return stateMachine.openReader();
+    }
+
+    public ProofTracker getProofs() {
+        return proofs;
+    }
+
+    public RaftReceiver getReceiver() {
+        return receiver;
+    }
+
+    public Proposals getProposals() {
+        return proposals;
+    }
+
+    public WriteForwarder getForwarder() {
+        return forwarder;
+    }
+
+    public Membership getMembership() {
+        return membership;
+    }
+
+    public void resignLeadership() {
+        handover.transferLeadership("it is stopping");
+    }
+
+    @Override
+    public void close() {
+        forwarder.close();
+        RatisServers.stopServer(division.getRaftServer(), stateMachine);
+        snapshots.close();
+    }
+}

@@ -1,0 +1,198 @@
+package io.trimfan.storeserver.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.storeserver.peer.PeerMethod;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/**
+ * Sends Ratis's requests over the peer port. Ratis's own transports have no hook on the sending side, which the token,
+ * the store ID and the guard on this node's own candidacy all need.
+ */
+final class RaftSender implements RaftServerRpc, ServerFactory {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** The last chunk's response follows the fsync of the whole snapshot. */
+    private static final Duration LAST_CHUNK_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final Duration SNAPSHOT_RETRY_INTERVAL = Duration.ofMillis(500);
+
+    private final ShardPeers peers;
+    private final VoteGuard guard;
+    private final Map<Integer, LogAppender> appendersByNodeId = new ConcurrentHashMap<>();
+    private volatile long lastChunkNanos = System.nanoTime() - LAST_CHUNK_TIMEOUT.toNanos();
+
+    RaftSender(ShardPeers peers, VoteGuard guard) {
+        this.peers = peers;
+        this.guard = guard;
+    }
+
+    /** Throws unless {@code guard} allows this node to vote for the candidate, which may be this node. */
+    static void checkVote(VoteGuard guard, RequestVoteRequestProto request) throws IOException {
+        LogPosition lastEntry = LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry()));
+        if (!(request.getPreVote()
+                ? guard.allowsPreVote(lastEntry)
+                : guard.allowsVote(request.getCandidateTerm(), lastEntry))) {
+            throw new IOException("the vote guard rejects a candidate with term=%d and %s"
+                    .formatted(request.getCandidateTerm(), lastEntry));
+        }
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        checkVote(guard, request);
+        return RequestVoteReplyProto.parseFrom(
+                sendRequest(request.getServerRequest(), PeerMethod.REQUEST_VOTE, request.toByteArray(), TIMEOUT));
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        LogAppender appender = requireNonNull(appendersByNodeId.get(getRecipientId(request.getServerRequest())));
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
+                sendRequest(request.getServerRequest(), PeerMethod.APPEND_ENTRIES, request.toByteArray(), TIMEOUT));
+        FollowerInfo follower = appender.getFollower();
+        RaftLog log = appender.getRaftLog();
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                && reply.getNextIndex() <= follower.getMatchIndex()) {
+            // The follower's disk has lost entries. Ratis never goes back before the match index, which this resets.
+            follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        } else if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                && reply.getNextIndex() == log.getNextIndex()
+                && request.getLeaderCommit() < log.getLastCommittedIndex()) {
+            appender.triggerHeartbeat();
+        }
+        return reply;
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        try {
+            byte[] reply = sendRequest(
+                    request.getServerRequest(),
+                    PeerMethod.INSTALL_SNAPSHOT,
+                    request.toByteArray(),
+                    request.getSnapshotChunk().getDone() ? LAST_CHUNK_TIMEOUT : TIMEOUT);
+            lastChunkNanos = System.nanoTime();
+            return InstallSnapshotReplyProto.parseFrom(reply);
+        } catch (IOException e) {
+            // Ratis starts again without a delay.
+            LockSupport.parkNanos(SNAPSHOT_RETRY_INTERVAL.toNanos());
+            throw e;
+        }
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        return StartLeaderElectionReplyProto.parseFrom(
+                sendRequest(request.getServerRequest(), PeerMethod.START_ELECTION, request.toByteArray(), TIMEOUT));
+    }
+
+    private byte[] sendRequest(RaftRpcRequestProto header, PeerMethod method, byte[] body, Duration timeout)
+            throws IOException {
+        try {
+            return peers.callNode(getRecipientId(header), method, body, timeout);
+        } catch (TrimfanException e) {
+            throw Thread.currentThread().isInterrupted()
+                    ? new InterruptedIOException(e.getMessage())
+                    : new IOException(e.getMessage());
+        }
+    }
+
+    private static int getRecipientId(RaftRpcRequestProto header) {
+        return ShardPeers.toNodeId(RaftPeerId.valueOf(header.getReplyId()));
+    }
+
+    /** Returns what this node knows of each other member, if it is the leader. */
+    List<FollowerInfo> getFollowers() {
+        return appendersByNodeId.values().stream()
+                .filter(LogAppender::isRunning)
+                .map(LogAppender::getFollower)
+                .toList();
+    }
+
+    /** Sends the commit index to the members that have every entry. The others get it with their next entries. */
+    void sendHeartbeats() {
+        for (LogAppender appender : appendersByNodeId.values()) {
+            if (appender.isRunning()) {
+                if (appender.hasAppendEntries()) {
+                    appender.notifyLogAppender();
+                } else {
+                    appender.triggerHeartbeat();
+                }
+            }
+        }
+    }
+
+    Duration getTimeSinceSnapshotChunk() {
+        return Duration.ofNanos(System.nanoTime() - lastChunkNanos);
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
+        appendersByNodeId.put(ShardPeers.toNodeId(follower.getId()), appender);
+        return appender;
+    }
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> newPeers) {
+        newPeers.forEach(peer -> peers.addMember(peers.toMember(peer, false)));
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new PeerRpcType();
+    }
+
+    // The node owns the peer port and its connections, so the remaining methods have nothing to do.
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    }
+
+    @Override
+    public void handleException(RaftPeerId peerId, Exception cause, boolean reconnect) {}
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,111 @@
+package io.trimfan.storeserver.raft;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Keeps a node whose disk may have lost data from breaking the promises that it made before it started. Thread-safe.
+ *
+ * <p>Raft assumes that a node remembers its votes and the entries that it acknowledged. A node cannot tell whether its
+ * disk is an old copy, so at every start it reads the term and the last entry of all other voters, and takes the
+ * greatest of each as its floor. Until then it does nothing. If the other voters' disks are intact:
+ *
+ * <ol>
+ *   <li>A candidate stores its term before it requests votes, and a voter before it grants one. So every election
+ *       that this node took part in has a term at or below the floor. It votes only above, and so never twice.
+ *   <li>For the same reason, any leader that it promised to ignore is below the term floor, and it rejects those.
+ *   <li>An entry that is committed with this node's copy is on another voter too, so the entry floor is at or after it.
+ *       This node votes only for a log that reaches the floor, which is Raft's own rule for a log that ends there.
+ * </ol>
+ *
+ * <p>A candidate votes for itself, so the rules apply to this node's own requests too. Any complete reading after the
+ * start gives valid floors, and the lowest are kept. Otherwise an uncommitted entry that its only holder loses later
+ * would block every election. docs/store.md states the cost.
+ */
+final class VoteGuard {
+    private final int nodeId;
+    private final Map<Integer, LogState> latestStates = new HashMap<>();
+    private Set<Integer> missingVoterIds = Set.of();
+    private boolean open;
+    private long termFloor;
+    private LogPosition entryFloor = LogPosition.NONE;
+
+    VoteGuard(int nodeId, boolean enabled) {
+        this.nodeId = nodeId;
+        open = !enabled;
+    }
+
+    /**
+     * Records states that were read after this node started, its own included.
+     *
+     * @param ignoreMissing whether to open without the voters that have not responded, which may lose writes
+     */
+    synchronized void recordRound(PollRound round, boolean ignoreMissing) {
+        latestStates.putAll(round.states());
+        PollRound.Leader leader = round.findConfirmedLeader();
+        if (leader != null && !leader.state().collectVoterIds().contains(nodeId)) {
+            // A listener has promised nothing, and a former voter's promises passed to its successor.
+            lowerFloors(leader.state().term(), LogPosition.NONE);
+            return;
+        }
+        // This node's own list of voters may be as old as its disk.
+        Optional<LogState> newest = latestStates.values().stream()
+                .filter(state -> !state.voterSets().isEmpty())
+                .max(Comparator.comparing(LogState::lastEntry));
+        if (newest.isEmpty()) {
+            return;
+        }
+        Set<Integer> otherVoterIds = Sets.difference(newest.get().collectVoterIds(), Set.of(nodeId));
+        missingVoterIds = Sets.difference(otherVoterIds, latestStates.keySet()).immutableCopy();
+        if (missingVoterIds.isEmpty() || (ignoreMissing && !open)) {
+            Collection<LogState> others =
+                    Maps.filterKeys(latestStates, otherVoterIds::contains).values();
+            lowerFloors(
+                    others.stream().mapToLong(LogState::term).max().orElse(0),
+                    others.stream()
+                            .map(LogState::lastEntry)
+                            .max(Comparator.naturalOrder())
+                            .orElse(LogPosition.NONE));
+        }
+    }
+
+    private void lowerFloors(long term, LogPosition entry) {
+        termFloor = open ? Math.min(termFloor, term) : term;
+        entryFloor = open ? Comparators.min(entryFloor, entry) : entry;
+        open = true;
+    }
+
+    /** Closes the guard and forgets what it has read, so that an override also drops the floors of a voter that is gone. */
+    synchronized void forgetStates() {
+        latestStates.clear();
+        open = false;
+    }
+
+    synchronized boolean isOpen() {
+        return open;
+    }
+
+    synchronized Set<Integer> getMissingVoterIds() {
+        return missingVoterIds;
+    }
+
+    synchronized boolean allowsLeader(long leaderTerm) {
+        return open && leaderTerm >= termFloor;
+    }
+
+    /** A pre-vote binds nobody, and its response is how a candidate learns of a later term. */
+    synchronized boolean allowsPreVote(LogPosition candidateLastEntry) {
+        return open && candidateLastEntry.compareTo(entryFloor) >= 0;
+    }
+
+    synchronized boolean allowsVote(long candidateTerm, LogPosition candidateLastEntry) {
+        return allowsPreVote(candidateLastEntry) && candidateTerm > termFloor;
+    }
+}

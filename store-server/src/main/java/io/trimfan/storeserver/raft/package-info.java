@@ -1,0 +1,5 @@
+/** A node's part in its shard's Raft group: Ratis, the vote guard, proofs and forwarding. */
+@NullMarked
+package io.trimfan.storeserver.raft;
+
+import org.jspecify.annotations.NullMarked;

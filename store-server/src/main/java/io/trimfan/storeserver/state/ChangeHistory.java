@@ -1,0 +1,83 @@
+package io.trimfan.storeserver.state;
+
+import io.trimfan.storeserver.ShardReplica.ChangePage;
+import io.trimfan.storeserver.ShardReplica.ChangedEntity;
+import io.trimfan.storeserver.ShardReplica.Proof;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * The entities that each recent log entry changed. It is part of the database, so it outlasts the log and arrives
+ * with a snapshot. An entry's value is uint8 scope, int64 ID and int64 revision for each entity.
+ */
+final class ChangeHistory {
+    /** 100 s of changes at 20,000 per second. A root caches no row for longer than 30 s without a proof. */
+    static final int DEFAULT_MAX_ENTITY_COUNT = 2_000_000;
+
+    private static final int ENTITY_BYTES = 17;
+
+    private ChangeHistory() {}
+
+    /** Records the changes of {@code entry}, drops the oldest beyond {@code maxEntityCount}, and returns the new state. */
+    static AppliedState appendEntry(
+            Database database,
+            Transaction transaction,
+            AppliedState state,
+            TermIndex entry,
+            List<ChangedEntity> entities,
+            int maxEntityCount) {
+        ByteBuffer value = ByteBuffer.allocate(entities.size() * ENTITY_BYTES);
+        entities.forEach(entity ->
+                value.put(Keys.encodeScope(entity.scope())).putLong(entity.id()).putLong(entity.revision()));
+        if (!entities.isEmpty()) {
+            transaction.writeValue(Keys.ofHistory(entry.getIndex()), value.array());
+        }
+        long maxBytes = (long) maxEntityCount * ENTITY_BYTES;
+        long byteCount = state.historyBytes() + value.capacity();
+        long afterIndex = state.historyAfterIndex();
+        if (byteCount > maxBytes) {
+            try (Database.Cursor cursor = database.openCursor(Keys.HISTORY_PREFIX, Keys.ofHistory(afterIndex + 1))) {
+                for (var oldest = cursor.readNext();
+                        oldest != null && byteCount > maxBytes;
+                        oldest = cursor.readNext()) {
+                    transaction.deleteKey(oldest.key());
+                    byteCount -= oldest.value().length;
+                    afterIndex = Keys.getLastLong(oldest.key());
+                }
+            }
+        }
+        return new AppliedState(entry.getTerm(), entry.getIndex(), afterIndex, byteCount);
+    }
+
+    /** Returns changes after {@code afterIndex}, up to the index of {@code proof}. */
+    static ChangePage readPage(Database database, long afterIndex, int maxEntityCount, Proof proof) {
+        if (afterIndex >= proof.index()) {
+            return new ChangePage(false, List.of(), afterIndex, afterIndex == proof.index() ? proof : null);
+        }
+        List<ChangedEntity> entities = new ArrayList<>();
+        try (Database.Cursor cursor = database.openCursor(Keys.HISTORY_PREFIX, Keys.ofHistory(afterIndex + 1))) {
+            // Read after the cursor is opened, so that whatever the cursor lacks is known to be dropped.
+            if (afterIndex
+                    < AppliedState.decode(database.readValue(Keys.APPLIED_STATE))
+                            .historyAfterIndex()) {
+                return new ChangePage(true, List.of(), proof.index(), proof);
+            }
+            for (var entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
+                long index = Keys.getLastLong(entry.key());
+                if (index > proof.index()) {
+                    break;
+                }
+                for (ByteBuffer value = ByteBuffer.wrap(entry.value()); value.hasRemaining(); ) {
+                    entities.add(
+                            new ChangedEntity(index, Keys.decodeScope(value.get()), value.getLong(), value.getLong()));
+                }
+                if (entities.size() >= maxEntityCount && index < proof.index()) {
+                    return new ChangePage(false, entities, index, null);
+                }
+            }
+        }
+        return new ChangePage(false, entities, proof.index(), proof);
+    }
+}

@@ -1,0 +1,202 @@
+package io.trimfan.storeserver.state;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A working copy of a shard in RocksDB. Thread-safe.
+ *
+ * <p>It has no write-ahead log and is never reopened: a snapshot and the Raft log are the durable state. It is
+ * reference-counted, because a call into a closed RocksDB crashes the process. The last release deletes its files.
+ */
+final class Database implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Database.class);
+    private static final int BLOOM_BITS_PER_KEY = 10;
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    /** A key and its value. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record KeyValue(byte[] key, byte[] value) {}
+
+    private final Path directory;
+    private final Consumer<Throwable> failureListener;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final WriteOptions writeOptions;
+    private final RocksDB rocks;
+
+    /** Opens or creates a database, and verifies all of its files. {@code failureListener} hears of later errors. */
+    Database(Path directory, long cacheBytes, Consumer<Throwable> failureListener) throws IOException {
+        this.directory = directory;
+        this.failureListener = failureListener;
+        // Packed rows hardly compress, and uncompressed blocks are cheap to read from the page cache.
+        try (LRUCache cache = new LRUCache(cacheBytes);
+                BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+                Options options = new Options()) {
+            options.setCreateIfMissing(true)
+                    .setCompressionType(CompressionType.NO_COMPRESSION)
+                    .setMaxWriteBufferNumber(3)
+                    .setMaxBackgroundJobs(3)
+                    .setBytesPerSync(1 << 20)
+                    .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                    .setAvoidFlushDuringShutdown(true)
+                    .setTableFormatConfig(
+                            new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
+            rocks = RocksDB.open(options, directory.toString());
+        } catch (RocksDBException e) {
+            throw new IOException("cannot open the rows: " + e.getMessage(), e);
+        }
+        writeOptions = new WriteOptions().setDisableWAL(true);
+        try {
+            rocks.verifyChecksum();
+        } catch (RocksDBException e) {
+            close();
+            throw new IOException("the rows are damaged: " + e.getMessage(), e);
+        }
+    }
+
+    /** Adds a reference, which the caller must close. */
+    Database retain() {
+        if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+            throw new TrimfanException(Code.UNAVAILABLE, "the replica is reloading its rows");
+        }
+        return this;
+    }
+
+    byte @Nullable [] readValue(byte[] key) {
+        try {
+            return rocks.get(key);
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
+    }
+
+    /** Atomically stores {@code values} by key. An empty value deletes its key. */
+    void writeValues(Map<ByteBuffer, byte[]> values) {
+        try (WriteBatch batch = new WriteBatch()) {
+            for (Map.Entry<ByteBuffer, byte[]> entry : values.entrySet()) {
+                byte[] key = new byte[entry.getKey().remaining()];
+                entry.getKey().get(0, key);
+                if (entry.getValue().length == 0) {
+                    batch.delete(key);
+                } else {
+                    batch.put(key, entry.getValue());
+                }
+            }
+            rocks.write(writeOptions, batch);
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
+    }
+
+    /** Writes a durable copy, mostly of hard links, and returns its last entry. Writes may continue meanwhile. */
+    TermIndex createCheckpoint(Path target) {
+        try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+            checkpoint.createCheckpoint(target.toString());
+            try (Options options = new Options();
+                    RocksDB copy = RocksDB.openReadOnly(options, target.toString())) {
+                return AppliedState.decode(copy.get(Keys.APPLIED_STATE)).toTermIndex();
+            }
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
+    }
+
+    /** Iterates over the keys with {@code prefix} from {@code firstKey} on, as they are at this call. */
+    Cursor openCursor(byte[] prefix, byte[] firstKey) {
+        return retain().new Cursor(prefix, firstKey);
+    }
+
+    /** An iteration in key order. It keeps the database open. */
+    final class Cursor implements AutoCloseable {
+        private final RocksIterator iterator = rocks.newIterator();
+        private final byte[] prefix;
+
+        private Cursor(byte[] prefix, byte[] firstKey) {
+            this.prefix = prefix;
+            iterator.seek(firstKey);
+        }
+
+        /** Returns null at the end. */
+        synchronized @Nullable KeyValue readNext() {
+            if (!iterator.isOwningHandle()) {
+                throw new TrimfanException(Code.UNAVAILABLE, "the scan is closed");
+            }
+            if (!iterator.isValid()) {
+                try {
+                    iterator.status();
+                } catch (RocksDBException e) {
+                    throw reportFailure(e);
+                }
+                return null;
+            }
+            byte[] key = iterator.key();
+            if (!Keys.hasPrefix(key, prefix)) {
+                return null;
+            }
+            KeyValue next = new KeyValue(key, iterator.value());
+            iterator.next();
+            return next;
+        }
+
+        Stream<KeyValue> stream() {
+            return Stream.generate(() -> Optional.ofNullable(readNext()))
+                    .takeWhile(Optional::isPresent)
+                    .map(Optional::orElseThrow);
+        }
+
+        @Override
+        public synchronized void close() {
+            if (iterator.isOwningHandle()) {
+                iterator.close();
+                Database.this.close();
+            }
+        }
+    }
+
+    private TrimfanException reportFailure(RocksDBException cause) {
+        failureListener.accept(cause);
+        return new TrimfanException(Code.UNAVAILABLE, cause, "the replica's disk failed: %s", cause.getMessage());
+    }
+
+    /** Releases one reference. */
+    @Override
+    public void close() {
+        if (referenceCount.decrementAndGet() == 0) {
+            rocks.close();
+            writeOptions.close();
+            try {
+                FileUtils.deleteFully(directory);
+            } catch (IOException e) {
+                LOG.warn("Cannot delete {}", directory, e);
+            }
+        }
+    }
+}

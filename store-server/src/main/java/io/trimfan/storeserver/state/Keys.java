@@ -1,0 +1,84 @@
+package io.trimfan.storeserver.state;
+
+import com.google.common.hash.Hashing;
+import io.trimfan.core.catalog.Scope;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+
+/** The keys of a shard's RocksDB database. Each starts with a letter for its kind, and numbers are big-endian. */
+final class Keys {
+    /** The key of the {@link AppliedState}. */
+    static final byte[] APPLIED_STATE = {'a'};
+
+    static final byte[] ENTITY_PREFIX = {'e'};
+    static final byte[] HISTORY_PREFIX = {'h'};
+    static final byte[] LAYOUT_PREFIX = {'l'};
+    static final byte[] WRITER_PREFIX = {'w'};
+
+    private static final byte[] RESULT_PREFIX = {'r'};
+    private static final List<Scope> SCOPES = List.of(Scope.USER, Scope.CANDIDATE);
+
+    private Keys() {}
+
+    /** A hash precedes the ID, so any range of a scope's keys is a random sample. */
+    static byte[] ofEntity(Scope scope, long id) {
+        return ByteBuffer.allocate(14)
+                .put(ENTITY_PREFIX)
+                .put(encodeScope(scope))
+                .putInt(Hashing.murmur3_32_fixed().hashLong(id).asInt())
+                .putLong(id)
+                .array();
+    }
+
+    /** Returns the prefix of a scope's entities. */
+    static byte[] ofScope(Scope scope) {
+        return new byte[] {ENTITY_PREFIX[0], encodeScope(scope)};
+    }
+
+    static byte[] ofHistory(long index) {
+        return ByteBuffer.allocate(9).put(HISTORY_PREFIX).putLong(index).array();
+    }
+
+    static byte[] ofLayout(long layoutId) {
+        return ByteBuffer.allocate(9).put(LAYOUT_PREFIX).putLong(layoutId).array();
+    }
+
+    static byte[] ofWriter(UUID writerId) {
+        return ByteBuffer.allocate(17)
+                .put(WRITER_PREFIX)
+                .putLong(writerId.getMostSignificantBits())
+                .putLong(writerId.getLeastSignificantBits())
+                .array();
+    }
+
+    static byte[] ofResult(byte[] writerKey, long sequence) {
+        return ByteBuffer.allocate(9 + writerKey.length)
+                .put(RESULT_PREFIX)
+                .put(writerKey)
+                .putLong(sequence)
+                .array();
+    }
+
+    /** Returns the ID or index that a key ends with. */
+    static long getLastLong(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+    }
+
+    static Scope getScope(byte[] entityKey) {
+        return decodeScope(entityKey[1]);
+    }
+
+    static byte encodeScope(Scope scope) {
+        return (byte) SCOPES.indexOf(scope);
+    }
+
+    static Scope decodeScope(byte code) {
+        return SCOPES.get(code);
+    }
+
+    static boolean hasPrefix(byte[] key, byte[] prefix) {
+        return key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    }
+}

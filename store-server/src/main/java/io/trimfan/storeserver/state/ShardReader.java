@@ -1,0 +1,82 @@
+package io.trimfan.storeserver.state;
+
+import io.trimfan.core.Bytes;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.store.change.StoredEntity;
+import io.trimfan.storeserver.ShardReplica.ChangePage;
+import io.trimfan.storeserver.ShardReplica.Proof;
+import io.trimfan.storeserver.ShardReplica.Scan;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The reads of {@link io.trimfan.storeserver.ShardReplica}, on a database that stays open until {@link #close}. */
+public final class ShardReader implements AutoCloseable {
+    private final Database database;
+
+    ShardReader(Database database) {
+        this.database = database.retain();
+    }
+
+    public byte[] @Nullable [] readRows(Scope[] scopes, long[] ids) {
+        byte[] @Nullable [] rows = new byte[ids.length][];
+        long byteCount = 0;
+        for (int index = 0; index < ids.length; index++) {
+            StoredEntity entity = StoredEntity.decode(database.readValue(Keys.ofEntity(scopes[index], ids[index])));
+            if (entity.hasRow()) {
+                rows[index] = entity.row();
+                byteCount += entity.row().length;
+            }
+            if (byteCount > Bytes.MAX_BUFFER_SIZE) {
+                throw new TrimfanException(
+                        Code.TOO_LARGE,
+                        "%d rows have more than the limit of %d bytes",
+                        ids.length,
+                        Bytes.MAX_BUFFER_SIZE);
+            }
+        }
+        return rows;
+    }
+
+    public byte @Nullable [] readLayout(long layoutId) {
+        return database.readValue(Keys.ofLayout(layoutId));
+    }
+
+    static List<byte[]> readLayouts(Database database) {
+        try (Database.Cursor cursor = database.openCursor(Keys.LAYOUT_PREFIX, Keys.LAYOUT_PREFIX)) {
+            return cursor.stream().map(Database.KeyValue::value).toList();
+        }
+    }
+
+    /** Returns the IDs that follow a random key, wrapping around at the end of the scope. */
+    public long[] sampleIds(Scope scope, int maxIdCount) {
+        byte[] prefix = Keys.ofScope(scope);
+        try (Database.Cursor tail = database.openCursor(
+                        prefix, Keys.ofEntity(scope, ThreadLocalRandom.current().nextLong()));
+                Database.Cursor head = database.openCursor(prefix, prefix)) {
+            return Stream.concat(tail.stream(), head.stream())
+                    .filter(entity -> StoredEntity.decode(entity.value()).hasRow())
+                    .mapToLong(entity -> Keys.getLastLong(entity.key()))
+                    .distinct()
+                    .limit(maxIdCount)
+                    .toArray();
+        }
+    }
+
+    public ChangePage readChanges(long afterIndex, int maxEntityCount, Proof proof) {
+        return ChangeHistory.readPage(database, afterIndex, maxEntityCount, proof);
+    }
+
+    /** Returns a scan that may outlive this reader, and that runs {@code closeListener} once. */
+    public Scan openScan(Runnable closeListener) {
+        return new DatabaseScan(database, closeListener);
+    }
+
+    @Override
+    public void close() {
+        database.close();
+    }
+}

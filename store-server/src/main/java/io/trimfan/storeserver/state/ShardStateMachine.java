@@ -1,0 +1,223 @@
+package io.trimfan.storeserver.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a shard's database to Ratis, whose updater thread applies entries and loads snapshots. */
+public final class ShardStateMachine extends BaseStateMachine {
+    /** The receiver of a state machine's events. Its methods must not block. */
+    public interface Listener {
+        void onApplied(long index);
+
+        void onChanges(long changeCount);
+
+        void onSnapshotInstalled();
+
+        void onLeaderChanged(RaftPeerId leaderId);
+
+        /** The log or the database has failed, and the replica cannot continue. */
+        void onFailure(Throwable cause);
+    }
+
+    private final Path rowsDirectory;
+    private final long cacheBytes;
+    private final Listener listener;
+    private final AtomicLong bytesSinceCheckpoint = new AtomicLong();
+
+    private volatile @Nullable RaftStorage storage;
+    private volatile @Nullable Database database;
+    private volatile @Nullable EntryApplier applier;
+    private volatile @Nullable SnapshotInfo latestSnapshot;
+    private volatile @Nullable TermIndex checkpointEntry;
+    private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
+
+    /** Everything in {@code rowsDirectory} is temporary. It must be on the file system of the Raft log. */
+    public ShardStateMachine(Path rowsDirectory, long cacheBytes, Listener listener) {
+        this.rowsDirectory = rowsDirectory;
+        this.cacheBytes = cacheBytes;
+        this.listener = listener;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage = raftStorage;
+        FileUtils.deleteFully(rowsDirectory);
+        Files.createDirectories(rowsDirectory);
+        loadSnapshot();
+    }
+
+    private synchronized void loadSnapshot() throws IOException {
+        SnapshotInfo snapshot = SnapshotFiles.findLatest(getSnapshotDirectory());
+        latestSnapshot = snapshot;
+        Path directory = Files.createTempDirectory(rowsDirectory, "");
+        if (snapshot != null) {
+            SnapshotFiles.copySnapshot(snapshot, directory);
+        }
+        Database loaded = new Database(directory, cacheBytes, listener::onFailure);
+        try (loaded) {
+            EntryApplier newApplier =
+                    new EntryApplier(loaded, ChangeHistory.DEFAULT_MAX_ENTITY_COUNT, listener::onChanges);
+            if (snapshot != null && !snapshot.getTermIndex().equals(newApplier.getLastEntry())) {
+                throw new IOException(
+                        "snapshot %s has the rows of %s".formatted(snapshot.getTermIndex(), newApplier.getLastEntry()));
+            }
+            replaceDatabase(loaded.retain());
+            applier = newApplier;
+            setLastAppliedTermIndex(newApplier.getLastEntry());
+        }
+        lifeCycleState = LifeCycle.State.RUNNING;
+        listener.onApplied(getLastAppliedTermIndex().getIndex());
+    }
+
+    private synchronized void replaceDatabase(@Nullable Database replacement) {
+        Database previous = database;
+        database = replacement;
+        if (previous != null) {
+            previous.close();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        LogEntry content =
+                LogEntry.decode(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+        List<byte[]> results = requireNonNull(applier).applyEntry(TermIndex.valueOf(entry), content);
+        bytesSinceCheckpoint.addAndGet(entry.getSerializedSize());
+        notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(
+                Message.valueOf(UnsafeByteOperations.unsafeWrap(ByteStrings.join(results))));
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        super.notifyTermIndexUpdated(term, index);
+        listener.onApplied(index);
+    }
+
+    public ShardReader openReader() {
+        return new ShardReader(getDatabase());
+    }
+
+    private Database getDatabase() {
+        Database current = database;
+        if (current == null) {
+            throw new TrimfanException(Code.UNAVAILABLE, "the replica is closed");
+        }
+        return current;
+    }
+
+    /** Returns the size of the log entries that a restart would apply again. */
+    public long getBytesSinceCheckpoint() {
+        return bytesSinceCheckpoint.get();
+    }
+
+    /** Does the slow part of the next {@link #takeSnapshot} on the caller's thread, while entries are applied. */
+    public void prepareSnapshot() throws IOException {
+        synchronized (this) {
+            checkpointEntry = null;
+        }
+        bytesSinceCheckpoint.set(0);
+        FileUtils.deleteFully(getCheckpointDirectory());
+        try (Database source = getDatabase().retain()) {
+            checkpointEntry = source.createCheckpoint(getCheckpointDirectory());
+        }
+    }
+
+    /**
+     * Ratis purges the log up to the returned index. That is the previous snapshot's, so a follower that lags a little
+     * needs no snapshot.
+     */
+    @Override
+    public synchronized long takeSnapshot() throws IOException {
+        TermIndex entry = checkpointEntry;
+        checkpointEntry = null;
+        SnapshotInfo previous = latestSnapshot;
+        long previousIndex = previous == null ? RaftLog.INVALID_LOG_INDEX : previous.getIndex();
+        if (entry == null || entry.getIndex() <= previousIndex || lifeCycleState != LifeCycle.State.RUNNING) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        SnapshotFiles.publishCheckpoint(getCheckpointDirectory(), entry, getSnapshotDirectory());
+        latestSnapshot = SnapshotFiles.findLatest(getSnapshotDirectory());
+        return previousIndex;
+    }
+
+    /** Ratis has received a snapshot, and is about to publish it and delete the log. It does not call fsync itself. */
+    @Override
+    public synchronized void pause() {
+        try {
+            SnapshotFiles.syncTree(
+                    requireNonNull(storage).getStorageDir().getTmpDir().toPath());
+        } catch (IOException e) {
+            listener.onFailure(e);
+            throw new UncheckedIOException(e);
+        }
+        lifeCycleState = LifeCycle.State.PAUSED;
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        SnapshotFiles.syncFile(requireNonNull(storage).getStorageDir().getRoot().toPath());
+        loadSnapshot();
+        listener.onSnapshotInstalled();
+    }
+
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+        return latestSnapshot;
+    }
+
+    @Override
+    public LifeCycle.State getLifeCycleState() {
+        return lifeCycleState;
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leaderId) {
+        listener.onLeaderChanged(leaderId);
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+        listener.onFailure(cause);
+    }
+
+    private Path getSnapshotDirectory() {
+        return requireNonNull(storage).getStorageDir().getStateMachineDir().toPath();
+    }
+
+    private Path getCheckpointDirectory() {
+        return rowsDirectory.resolve("checkpoint");
+    }
+
+    @Override
+    public void close() {
+        replaceDatabase(null);
+    }
+}

@@ -1,0 +1,170 @@
+package io.trimfan.storeserver;
+
+import static io.trimfan.storeserver.TestRows.readRevisions;
+import static io.trimfan.storeserver.TestRows.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DiskFaultTest {
+    private static final int ROW_COUNT = 20;
+
+    @TempDir
+    private Path directory;
+
+    private TestStore store;
+
+    @BeforeEach
+    void createStore() {
+        store = new TestStore(directory, 3);
+    }
+
+    @AfterEach
+    void stopStore() {
+        store.close();
+    }
+
+    /** Commits revision 2 on nodes 1 and 2, and starts node 2 with its earlier disk beside node 3, which missed it. */
+    private void startOldDiskBesideLaggingNode() throws IOException {
+        store.startAll();
+        writeRows(store.getReplica(1), ROW_COUNT, 1);
+        assertThat(readRevisions(store.getReplica(3), ROW_COUNT)).containsExactly(1L);
+        store.stopNodes(2);
+        store.saveDisk(2);
+        store.startNodes(2);
+        store.awaitWritable(2);
+        store.stopNodes(3);
+        writeRows(store.getReplica(1), ROW_COUNT, 2);
+        store.stopNodes(1, 2);
+        store.restoreDisk(2);
+        store.startNodes(2, 3);
+    }
+
+    @Test
+    void theGuardWaitsForTheOnlyCopyOfAWrite() throws IOException {
+        startOldDiskBesideLaggingNode();
+        await().during(Duration.ofSeconds(3))
+                .atMost(TestStore.TIMEOUT)
+                .until(() -> store.getStatus(3).detail().equals("the vote guard is waiting for nodes [1]")
+                        && store.getStatus(3).leaderId() == null);
+
+        store.startNodes(1);
+
+        assertThat(readRevisions(store.getReplica(2), ROW_COUNT)).containsExactly(2L);
+    }
+
+    @Test
+    void theSameFaultsLoseTheWriteWithoutTheGuard() throws IOException {
+        store.disableVoteGuard();
+        startOldDiskBesideLaggingNode();
+
+        assertThat(readRevisions(store.getReplica(2), ROW_COUNT)).containsExactly(1L);
+    }
+
+    @Test
+    void anOverrideEndsTheWait() throws IOException {
+        startOldDiskBesideLaggingNode();
+
+        store.createAdmin().overrideVoteGuard(2);
+        store.createAdmin().overrideVoteGuard(3);
+
+        writeRows(store.getReplica(2), ROW_COUNT, 3);
+        assertThat(readRevisions(store.getReplica(3), ROW_COUNT)).containsExactly(3L);
+    }
+
+    @Test
+    void twoEmptyDisksWaitForAnOverride() throws IOException {
+        store.takeSnapshotsOften();
+        store.startAll();
+        long revision = writeUntilLogIsPurged();
+        store.stopNodes(1, 2);
+        store.eraseDisk(1);
+        store.eraseDisk(2);
+        store.startNodes(1, 2);
+        store.awaitStatus(3, status -> !status.writable());
+        assertThat(store.getStatus(1).storeId()).isNull();
+
+        store.createAdmin().overrideVoteGuard(1);
+
+        assertThat(readRevisions(store.getReplica(2), ROW_COUNT)).containsExactly(revision);
+    }
+
+    @Test
+    void anEmptyDiskReceivesASnapshotAndAllRestartFromTheirs() throws IOException {
+        store.takeSnapshotsOften();
+        store.startAll();
+        long revision = writeUntilLogIsPurged();
+        int follower = store.awaitLeader() % 3 + 1;
+
+        store.stopNodes(follower);
+        store.eraseDisk(follower);
+        store.startNodes(follower);
+
+        assertThat(readRevisions(store.getReplica(follower), ROW_COUNT)).containsExactly(revision);
+        assertThat(store.fetchMetric(follower, "snapshots_installed_total")).isPositive();
+        assertThat(store.getReplica(follower).readChanges(0, Integer.MAX_VALUE).entities())
+                .hasSize((int) revision * ROW_COUNT);
+
+        store.stopNodes(1, 2, 3);
+        store.startAll();
+        assertThat(readRevisions(store.getReplica(follower), ROW_COUNT)).containsExactly(revision);
+    }
+
+    @Test
+    void recoversFromDamageToEachKindOfFile() throws IOException {
+        store.takeSnapshotsOften();
+        store.startAll();
+        long revision = writeUntilLogIsPurged();
+
+        for (String pattern :
+                List.of("log_.*", ".*[.]sst", "MANIFEST-[0-9]*", "raft-meta", "raft-meta.conf", "identity.json")) {
+            store.stopNodes(2);
+            List<Path> files = listFiles(2, pattern);
+            assertThat(files).as(pattern).isNotEmpty();
+            for (Path file : files) {
+                byte[] bytes = Files.readAllBytes(file);
+                Arrays.fill(bytes, bytes.length / 3, bytes.length * 2 / 3, (byte) 'x');
+                Files.write(file, bytes);
+            }
+            store.startNodes(2);
+
+            assertThat(readRevisions(store.getReplica(2), ROW_COUNT))
+                    .as(pattern)
+                    .containsExactly(revision);
+        }
+    }
+
+    /** Returns the last revision, which every node has. */
+    private long writeUntilLogIsPurged() {
+        AtomicLong revision = new AtomicLong();
+        for (int nodeId : List.of(1, 2, 3)) {
+            await().atMost(TestStore.TIMEOUT).ignoreExceptions().until(() -> {
+                writeRows(store.getReplica(1), ROW_COUNT, revision.incrementAndGet());
+                return listFiles(nodeId, "log_(0-.*|inprogress_0)").isEmpty();
+            });
+        }
+        for (int nodeId : List.of(1, 2, 3)) {
+            assertThat(readRevisions(store.getReplica(nodeId), ROW_COUNT)).containsExactly(revision.get());
+        }
+        return revision.get();
+    }
+
+    private List<Path> listFiles(int nodeId, String namePattern) throws IOException {
+        try (Stream<Path> files = Files.walk(store.getDirectory(nodeId))) {
+            return files.filter(file -> file.getFileName().toString().matches(namePattern))
+                    .toList();
+        }
+    }
+}

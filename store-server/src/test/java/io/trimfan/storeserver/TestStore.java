@@ -1,0 +1,193 @@
+package io.trimfan.storeserver;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.net.HostAndPort;
+import io.trimfan.node.Credentials;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.member.NodeStatus.RaftRole;
+import io.trimfan.store.member.StoreMember;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/** The nodes of a store in this process, on loopback. */
+public final class TestStore implements AutoCloseable {
+    public static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
+    private static final AtomicInteger LAST_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
+
+    private final Path directory;
+    private final List<StoreMember> founders;
+    private final Map<Integer, StoreMember> members = new HashMap<>();
+    private final Map<Integer, StoreNode> nodes = new ConcurrentHashMap<>();
+    private Credentials credentials = Credentials.NONE;
+    private long snapshotBytes = 256 << 20;
+    private boolean voteGuard = true;
+
+    public TestStore(Path directory, int founderCount) {
+        this.directory = directory;
+        founders = StoreNodeOptions.parseFounders(
+                Stream.generate(TestStore::allocateAddress).limit(founderCount).toList());
+        founders.forEach(founder -> members.put(founder.id(), founder));
+    }
+
+    private static String allocateAddress() {
+        return "127.0.0.1:%d:%d:%d".formatted(allocatePort(), allocatePort(), allocatePort());
+    }
+
+    private static int allocatePort() {
+        while (true) {
+            try (ServerSocket socket =
+                    new ServerSocket(LAST_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (IOException _) {
+                // The port is in use.
+            }
+        }
+    }
+
+    public void setCredentials(Credentials credentials) {
+        this.credentials = credentials;
+    }
+
+    void takeSnapshotsOften() {
+        snapshotBytes = 0;
+    }
+
+    void disableVoteGuard() {
+        voteGuard = false;
+    }
+
+    StoreNodeOptions getOptions(int nodeId) {
+        StoreMember self = members.computeIfAbsent(nodeId, _ -> StoreMember.parse(nodeId, 0, allocateAddress(), false));
+        return new StoreNodeOptions(
+                self, founders, getDirectory(nodeId), self.host(), credentials, 1 << 20, snapshotBytes, voteGuard);
+    }
+
+    /** Starts the founders, and waits until they can write. */
+    public void startAll() throws IOException {
+        int[] nodeIds = founders.stream().mapToInt(StoreMember::id).toArray();
+        startNodes(nodeIds);
+        awaitWritable(nodeIds);
+    }
+
+    /** An ID above the founders' is a listener of shard 0. */
+    public void startNodes(int... nodeIds) throws IOException {
+        for (int nodeId : nodeIds) {
+            nodes.put(nodeId, new StoreNode(getOptions(nodeId)));
+        }
+    }
+
+    public void stopNodes(int... nodeIds) {
+        IntStream.of(nodeIds).forEach(nodeId -> nodes.remove(nodeId).close());
+    }
+
+    public void awaitWritable(int... nodeIds) {
+        IntStream.of(nodeIds).forEach(nodeId -> awaitStatus(nodeId, NodeStatus::writable));
+    }
+
+    void awaitStatus(int nodeId, Predicate<NodeStatus> condition) {
+        await().atMost(TIMEOUT).until(() -> getStatus(nodeId), condition);
+    }
+
+    public int awaitLeader() {
+        return await().atMost(TIMEOUT)
+                .until(
+                        () -> nodes.keySet().stream()
+                                .filter(nodeId -> getStatus(nodeId).role() == RaftRole.LEADER)
+                                .findAny(),
+                        Optional::isPresent)
+                .orElseThrow();
+    }
+
+    public String getUri() {
+        return founders.stream()
+                .map(founder -> founder.host() + ":" + founder.port())
+                .collect(Collectors.joining(",", "trimfan://", ""));
+    }
+
+    StoreAdministration createAdmin() {
+        return new StoreAdministration(
+                founders.stream()
+                        .map(f -> HostAndPort.fromParts(f.host(), f.port()))
+                        .toList(),
+                credentials,
+                a -> getStatus(members.values().stream()
+                        .filter(m -> m.port() == a.getPort())
+                        .findAny()
+                        .orElseThrow()
+                        .id()));
+    }
+
+    ShardReplica getReplica(int nodeId) {
+        return nodes.get(nodeId).getReplica();
+    }
+
+    NodeStatus getStatus(int nodeId) {
+        return getReplica(nodeId).getStatus();
+    }
+
+    double fetchMetric(int nodeId, String name) throws IOException {
+        try (InputStream body = URI.create(
+                        "http://127.0.0.1:" + members.get(nodeId).adminPort() + "/metrics")
+                .toURL()
+                .openStream()) {
+            String line = new String(body.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(text -> text.startsWith("trimfan_store_" + name + "{"))
+                    .findAny()
+                    .orElseThrow();
+            return Double.parseDouble(line.substring(line.lastIndexOf(' ')));
+        }
+    }
+
+    Path getDirectory(int nodeId) {
+        return directory.resolve("node-" + nodeId);
+    }
+
+    /** Copies the disk of a stopped node, for {@link #restoreDisk}. */
+    void saveDisk(int nodeId) throws IOException {
+        Path source = getDirectory(nodeId);
+        try (Stream<Path> files = Files.walk(source)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, directory.resolve("saved-" + nodeId).resolve(source.relativize(file)));
+            }
+        }
+    }
+
+    void restoreDisk(int nodeId) throws IOException {
+        eraseDisk(nodeId);
+        Files.move(directory.resolve("saved-" + nodeId), getDirectory(nodeId));
+    }
+
+    void eraseDisk(int nodeId) throws IOException {
+        FileUtils.deleteFully(getDirectory(nodeId));
+    }
+
+    @Override
+    public void close() {
+        nodes.values().forEach(StoreNode::close);
+        nodes.clear();
+    }
+}
