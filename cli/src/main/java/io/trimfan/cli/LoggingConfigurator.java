@@ -42,6 +42,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
                 .setLevel(Level.toLevel(System.getenv("TRIMFAN_LOG_LEVEL"), isNode ? Level.INFO : Level.WARN));
         // Without a quorum, it warns of every connection attempt: over 1,000 per second from 950 nodes.
         context.getLogger("org.apache.zookeeper.server.NIOServerCnxn").setLevel(Level.ERROR);
+        // It prints a stack trace every second while a store node is down, which the store reports in one line.
+        context.getLogger("org.apache.ratis.server.leader.LogAppender").setLevel(Level.ERROR);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 }

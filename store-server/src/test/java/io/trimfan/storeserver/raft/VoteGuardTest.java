@@ -1,0 +1,50 @@
+package io.trimfan.storeserver.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trimfan.storeserver.raft.SimulatedShard.Rule;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class VoteGuardTest {
+    private static final int SEED_COUNT = 20_000;
+    private static final int STEP_COUNT = 400;
+
+    @Test
+    void oneOldDiskBreaksNoPromiseAndBlocksNoRecovery() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            SimulatedShard shard = new SimulatedShard(seed, EnumSet.allOf(Rule.class));
+            shard.runFaults(STEP_COUNT);
+            assertThat(shard.tryCommit()).as("seed=%d", seed).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Rule.class)
+    void eachRuleIsNeeded(Rule skippedRule) {
+        Set<Rule> rules = EnumSet.complementOf(EnumSet.of(skippedRule));
+
+        assertThatThrownBy(() -> IntStream.range(0, SEED_COUNT)
+                        .forEach(seed -> new SimulatedShard(seed, rules).runFaults(STEP_COUNT)))
+                .isInstanceOf(SimulatedShard.Violation.class);
+    }
+
+    @Test
+    void waitsForAVoterThatOnlyANewerLogNames() {
+        VoteGuard guard = new VoteGuard(1, true);
+        LogState old = new LogState(1, new LogPosition(1, 5), true, null, List.of(Set.of(1, 2, 3)));
+        LogState current = new LogState(2, new LogPosition(2, 9), true, null, List.of(Set.of(1, 3, 4)));
+
+        guard.recordRound(new PollRound(0, Map.of(1, old, 2, old, 3, current)), false);
+
+        assertThat(guard.isOpen()).isFalse();
+        assertThat(guard.getMissingVoterIds()).containsExactly(4);
+    }
+}

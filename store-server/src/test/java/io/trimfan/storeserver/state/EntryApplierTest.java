@@ -1,0 +1,133 @@
+package io.trimfan.storeserver.state;
+
+import static io.trimfan.storeserver.TestRows.createBatch;
+import static io.trimfan.storeserver.TestRows.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.RowFormat;
+import io.trimfan.store.change.ChangeBatch;
+import io.trimfan.store.change.ChangeOutcome;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.change.StoredEntity;
+import io.trimfan.storeserver.ShardReplica.ChangePage;
+import io.trimfan.storeserver.ShardReplica.ChangedEntity;
+import io.trimfan.storeserver.ShardReplica.Commit;
+import io.trimfan.storeserver.ShardReplica.Proof;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class EntryApplierTest {
+    private static final int MAX_HISTORY_ENTITY_COUNT = 10;
+    private static final UUID WRITER_ID = new UUID(-1, 1);
+
+    private Database database;
+    private EntryApplier applier;
+    private long lastIndex;
+
+    @BeforeEach
+    void openDatabase(@TempDir Path directory) throws IOException {
+        database = new Database(directory.resolve("rows"), 1 << 20, _ -> {});
+        applier = new EntryApplier(database, MAX_HISTORY_ENTITY_COUNT, _ -> {});
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    @Test
+    void aRepeatedBatchReturnsItsFirstResultAndChangesNothing() {
+        applyBatch(createBatch(WRITER_ID, 0, 0, createWrite(7, 1)));
+        ChangeBatch deletion = createBatch(WRITER_ID, 1, 1, EntityChange.ofDeletion(Scope.CANDIDATE, 7));
+        Commit first = applyBatch(deletion);
+        applyBatch(createBatch(UUID.randomUUID(), 0, 0, createWrite(7, 2)));
+
+        assertThat(applyBatch(deletion)).isEqualTo(first);
+        assertThat(first.outcomes()).containsExactly(ChangeOutcome.APPLIED_TO_EXISTING);
+        assertThat(readRevision(7)).isEqualTo(2);
+    }
+
+    @Test
+    void aBatchNeverOvertakesAPendingOneOrFollowsALaterOne() {
+        ChangeBatch first = createBatch(WRITER_ID, 0, 0, createWrite(7, 1));
+        assertThatThrownBy(() -> applyBatch(createBatch(WRITER_ID, 1, 0, createWrite(7, 2))))
+                .hasMessage("a batch has sequence=1, expected 0");
+        assertThat(readRevision(7)).isZero();
+
+        applyBatch(createBatch(WRITER_ID, 2, 2, createWrite(7, 3)));
+
+        assertThatThrownBy(() -> applyBatch(first)).hasMessage("a batch has sequence=0, expected 3");
+        assertThat(readRevision(7)).isEqualTo(3);
+    }
+
+    @Test
+    void anInvalidChangeFailsOnlyItsBatch() {
+        EntityChange malformed = EntityChange.ofWrite(Scope.CANDIDATE, 8, new byte[] {1, 2, 3});
+
+        assertThatThrownBy(() -> applyBatch(createBatch(WRITER_ID, 0, 0, createWrite(7, 1), malformed)))
+                .hasMessageContaining("ends inside its header");
+        applyBatch(createBatch(WRITER_ID, 1, 0, createWrite(9, 2)));
+
+        assertThat(readRevision(7)).isZero();
+        assertThat(readPage(0, 100).entities()).containsExactly(new ChangedEntity(2, Scope.CANDIDATE, 9, 2));
+    }
+
+    @Test
+    void theHistoryIsBoundedAndSaysWhenAReaderIsPastIt() {
+        for (int sequence = 0; sequence < 15; sequence++) {
+            applyBatch(createBatch(WRITER_ID, sequence, sequence, createWrite(sequence, 1)));
+        }
+
+        assertThat(readPage(4, 100).truncated()).isTrue();
+        assertThat(readPage(5, 100).entities()).hasSize(MAX_HISTORY_ENTITY_COUNT);
+        assertThat(readPage(5, 3).lastIndex()).isEqualTo(8);
+        assertThat(readPage(5, 3).proof()).isNull();
+        assertThat(readPage(16, 3)).isEqualTo(new ChangePage(false, List.of(), 16, null));
+    }
+
+    @Test
+    void forgetsAnIdleWriter() {
+        applyBatch(createBatch(WRITER_ID, 0, 0, createWrite(7, 1)));
+        byte[] writerKey = Keys.ofWriter(WRITER_ID);
+
+        applyTick(WriterSessions.RETENTION.toMillis());
+        assertThat(database.readValue(writerKey)).isNotNull();
+        applyTick(WriterSessions.RETENTION.toMillis() + 1);
+
+        assertThat(database.readValue(writerKey)).isNull();
+        assertThat(database.readValue(Keys.ofResult(writerKey, 0))).isNull();
+    }
+
+    private void applyTick(long timeMillis) {
+        assertThat(applier.applyEntry(TermIndex.valueOf(1, ++lastIndex), new LogEntry(timeMillis, List.of())))
+                .isEmpty();
+    }
+
+    @CanIgnoreReturnValue
+    private Commit applyBatch(ChangeBatch batch) {
+        LogEntry entry =
+                LogEntry.decode(ByteBuffer.wrap(LogEntry.encode(0, ByteStrings.join(List.of(batch.encode())))));
+        return BatchResults.decode(ByteBuffer.wrap(
+                applier.applyEntry(TermIndex.valueOf(1, ++lastIndex), entry).getFirst()));
+    }
+
+    private long readRevision(long id) {
+        StoredEntity entity = StoredEntity.decode(database.readValue(Keys.ofEntity(Scope.CANDIDATE, id)));
+        return entity.hasRow() ? RowFormat.readRevision(entity.row()) : 0;
+    }
+
+    private ChangePage readPage(long afterIndex, int maxEntityCount) {
+        return ChangeHistory.readPage(database, afterIndex, maxEntityCount, new Proof(lastIndex, 0));
+    }
+}
