@@ -1,35 +1,75 @@
 package io.trimfan.store;
 
+import java.util.Map;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.TrimfanException;
+import java.util.List;
+import java.time.Duration;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.core.row.RowFormat;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.TrimfanException.Code;
+import com.google.common.collect.Lists;
+import io.trimfan.store.backend.RowChange;
+import java.util.concurrent.TimeUnit;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.row.PackedGroup;
-import java.util.List;
-
-/** New values for whole groups of one entity. */
-public record EntityWrite(long id, List<PackedGroup> groups) {
+/**
+ * New values for whole groups of one entity.
+ *
+ * @param ttlSecondsByGroup how long after the commit each group expires, by its name. With 0 or no entry it never does.
+ */
+public record EntityWrite(long id, List<PackedGroup> groups, long eventTimeMillis, Map<String, Long> ttlSecondsByGroup)
+        implements EntityEvent {
     /** The limit on {@link #getByteCount}. */
     public static final int MAX_BYTES = 16 << 20;
+
+    /** 100 years. */
+    public static final long MAX_TTL_SECONDS = Duration.ofDays(36_525).toSeconds();
 
     public EntityWrite {
         if (groups.isEmpty()) {
             throw invalidArgument("the write of id=%d has no feature group", id);
         }
-        if (countBytes(groups) > MAX_BYTES) {
-            throw new TrimfanException(
-                    Code.TOO_LARGE,
-                    "the write of id=%d has %d bytes, the limit is %d",
-                    id,
-                    countBytes(groups),
-                    MAX_BYTES);
+        checkSize(id, countBytes(groups));
+        for (long ttlSeconds : ttlSecondsByGroup.values()) {
+            if (ttlSeconds < 0 || ttlSeconds > MAX_TTL_SECONDS) {
+                throw invalidArgument("the write of id=%d has ttl_s=%d, expected 0 to %d", id, ttlSeconds, MAX_TTL_SECONDS);
+            }
         }
         groups = List.copyOf(groups);
+        ttlSecondsByGroup = Map.copyOf(ttlSecondsByGroup);
     }
 
-    /** Returns the size of the packed values. */
+    /** Creates a write that always applies and never expires. */
+    public EntityWrite(long id, List<PackedGroup> groups) {
+        this(id, groups, NO_EVENT_TIME, Map.of());
+    }
+
+    @Override
     public long getByteCount() {
         return countBytes(groups);
+    }
+
+    @Override
+    public RowChange toRowChange(Scope scope, long revision) {
+        byte[] row = RowFormat.encode(revision, groups);
+        List<GroupLayout> layouts = Lists.transform(groups, PackedGroup::layout);
+        if (eventTimeMillis == NO_EVENT_TIME && ttlSecondsByGroup.isEmpty()) {
+            return new RowChange(EntityChange.ofWrite(scope, id, row), layouts);
+        }
+        long[] ttlMillis = layouts.stream()
+                .mapToLong(layout -> ttlSecondsByGroup.getOrDefault(layout.getGroup().name(), 0L))
+                .map(TimeUnit.SECONDS::toMillis)
+                .toArray();
+        return new RowChange(EntityChange.ofWrite(scope, id, row, eventTimeMillis, ttlMillis), layouts);
+    }
+
+    static void checkSize(long id, long byteCount) {
+        if (byteCount > MAX_BYTES) {
+            throw new TrimfanException(Code.TOO_LARGE, "the write of id=%d has %d bytes, the limit is %d", id, byteCount, MAX_BYTES);
+        }
     }
 
     private static long countBytes(List<PackedGroup> groups) {

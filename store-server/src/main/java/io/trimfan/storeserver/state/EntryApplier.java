@@ -1,5 +1,7 @@
 package io.trimfan.storeserver.state;
 
+import java.util.Arrays;
+
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.GroupLayout;
@@ -20,7 +22,13 @@ import org.apache.ratis.server.protocol.TermIndex;
 
 /** Applies log entries to a database. The result depends on the entries alone. One thread uses it. */
 final class EntryApplier {
+    /** An entry with writes removes fewer expired entities, because its writers wait for it. */
+    private static final int MAX_EXPIRIES_PER_ENTRY = 1000;
+
+    private static final int MAX_EXPIRIES_PER_EMPTY_ENTRY = 10_000;
+
     private final Database database;
+    private final ExpiryIndex expiryIndex;
     private final int maxHistoryEntityCount;
     private final LongConsumer changeCounter;
 
@@ -34,6 +42,7 @@ final class EntryApplier {
         this.database = database;
         this.maxHistoryEntityCount = maxHistoryEntityCount;
         this.changeCounter = changeCounter;
+expiryIndex = new ExpiryIndex(database);
         state = AppliedState.decode(database.readValue(Keys.APPLIED_STATE));
         storedLayouts.putAll(parseLayouts(ShardReader.readLayouts(database)));
     }
@@ -45,14 +54,14 @@ final class EntryApplier {
     /** Applies {@code entry} atomically, and returns the {@link BatchResults} of its batches. */
     List<byte[]> applyEntry(TermIndex position, LogEntry entry) {
         Transaction transaction = new Transaction(database);
-        List<ChangedEntity> changedEntities = new ArrayList<>();
+        List<ChangedEntity> changedEntities = applyExpiries(transaction, position.getIndex(), entry);
         List<byte[]> results = new ArrayList<>();
         for (ChangeBatch batch : entry.batches()) {
             results.add(WriterSessions.applyOnce(
                     transaction,
                     batch,
                     entry.commitTimeMillis(),
-                    () -> applyBatch(transaction.beginNested(), position.getIndex(), batch, changedEntities)));
+                    () -> applyBatch(transaction.beginNested(), position.getIndex(), entry.commitTimeMillis(), batch, changedEntities)));
         }
         if (entry.batches().isEmpty()) {
             WriterSessions.expireSession(database, transaction, entry.commitTimeMillis());
@@ -67,7 +76,7 @@ final class EntryApplier {
 
     /** Applies all of {@code batch}, or none of it if a change is invalid. */
     private byte[] applyBatch(
-            Transaction transaction, long index, ChangeBatch batch, List<ChangedEntity> changedEntities) {
+            Transaction transaction, long index, long commitMillis, ChangeBatch batch, List<ChangedEntity> changedEntities) {
         List<ChangedEntity> batchEntities = new ArrayList<>();
         List<ChangeOutcome> outcomes = new ArrayList<>();
         try {
@@ -75,16 +84,7 @@ final class EntryApplier {
             ChangeRule rule = new ChangeRule(layoutId ->
                     storedLayouts.containsKey(layoutId) ? storedLayouts.get(layoutId) : batchLayouts.get(layoutId));
             for (EntityChange change : batch.changes()) {
-                byte[] key = Keys.ofEntity(change.scope(), change.id());
-                ChangeRule.Result result = rule.applyChange(StoredEntity.decode(transaction.readValue(key)), change);
-                StoredEntity entity = result.entity();
-                transaction.writeValue(key, entity.encode());
-                outcomes.add(result.outcome());
-                batchEntities.add(new ChangedEntity(
-                        index,
-                        change.scope(),
-                        change.id(),
-                        entity.hasRow() ? RowFormat.readRevision(entity.row()) : 0));
+                outcomes.add(applyChange(transaction, rule, change, index, commitMillis, batchEntities));
             }
             batchLayouts.forEach((layoutId, layout) -> {
                 if (storedLayouts.putIfAbsent(layoutId, layout) == null) {
@@ -92,15 +92,48 @@ final class EntryApplier {
                 }
             });
         } catch (TrimfanException e) {
-            if (e.getCode() == Code.UNAVAILABLE) {
-                // This replica's disk failed. The others apply the batch, so this one must stop.
-                throw e;
-            }
+            throwIfDiskFailure(e);
             return BatchResults.encodeFailure(e.getCode(), e.getMessage());
         }
         transaction.commit();
         changedEntities.addAll(batchEntities);
         return BatchResults.encodeCommit(index, outcomes);
+    }
+
+    private List<ChangedEntity> applyExpiries(Transaction transaction, long index, LogEntry entry) {
+        List<ChangedEntity> changedEntities = new ArrayList<>();
+        ChangeRule rule = new ChangeRule(storedLayouts::get);
+        int maxCount = entry.batches().isEmpty() ? MAX_EXPIRIES_PER_EMPTY_ENTRY : MAX_EXPIRIES_PER_ENTRY;
+        for (EntityChange expiry : expiryIndex.takeDueExpiries(transaction, entry.commitTimeMillis(), maxCount)) {
+            try {
+                var _ = applyChange(transaction, rule, expiry, index, entry.commitTimeMillis(), changedEntities);
+            } catch (TrimfanException e) {
+                // A malformed row stays, and its readers report it.
+                throwIfDiskFailure(e);
+            }
+        }
+        return changedEntities;
+    }
+
+    /** Adds the entity to {@code changedEntities} if its row changes. */
+    private ChangeOutcome applyChange(Transaction transaction, ChangeRule rule, EntityChange change, long index, long commitMillis, List<ChangedEntity> changedEntities) {
+        byte[] key = Keys.ofEntity(change.scope(), change.id());
+        StoredEntity previous = StoredEntity.decode(transaction.readValue(key));
+        ChangeRule.Result result = rule.applyChange(previous, change, commitMillis);
+        StoredEntity entity = result.entity();
+        transaction.writeValue(key, entity.encode());
+        expiryIndex.recordChange(transaction, change, previous, entity);
+        if (!Arrays.equals(previous.row(), entity.row())) {
+            changedEntities.add(new ChangedEntity(index, change.scope(), change.id(), entity.hasRow() ? RowFormat.readRevision(entity.row()) : 0));
+        }
+        return result.outcome();
+    }
+
+    /** The other replicas apply the change, so one whose disk has failed must stop. */
+    private static void throwIfDiskFailure(TrimfanException failure) {
+        if (failure.getCode() == Code.UNAVAILABLE) {
+            throw failure;
+        }
     }
 
     private Map<Long, GroupLayout> parseLayouts(List<byte[]> jsons) {

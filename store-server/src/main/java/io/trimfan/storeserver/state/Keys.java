@@ -17,6 +17,8 @@ final class Keys {
     static final byte[] LAYOUT_PREFIX = {'l'};
     static final byte[] WRITER_PREFIX = {'w'};
 
+    static final byte[] EXPIRY_PREFIX = {'x'};
+
     private static final byte[] RESULT_PREFIX = {'r'};
     private static final List<Scope> SCOPES = List.of(Scope.USER, Scope.CANDIDATE);
 
@@ -35,6 +37,11 @@ final class Keys {
     /** Returns the prefix of a scope's entities. */
     static byte[] ofScope(Scope scope) {
         return new byte[] {ENTITY_PREFIX[0], encodeScope(scope)};
+    }
+
+    /** A negative time would sort last, so it counts as 0. */
+    static byte[] ofExpiry(long timeMillis, Scope scope, long id) {
+        return ByteBuffer.allocate(18).put(EXPIRY_PREFIX).putLong(Math.max(0, timeMillis)).put(encodeScope(scope)).putLong(id).array();
     }
 
     static byte[] ofHistory(long index) {

@@ -8,9 +8,31 @@ public enum ChangeOutcome {
     /** The change was applied to an entity that had no row. */
     APPLIED_TO_ABSENT,
     /** The change was applied to an entity that had a row. */
-    APPLIED_TO_EXISTING;
+    APPLIED_TO_EXISTING,
+    /** Newer events kept some of the groups or features. After such a deletion, the entity still has a row. */
+    APPLIED_IN_PART,
+    /** Everything that the change names has a newer event. */
+    STALE_EVENT,
+    /** The entity was deleted after the event. */
+    DELETED,
+    /** The entity lacks a group that the update names. */
+    NOTHING_TO_UPDATE,
+    /** The entity has no row, and the event is older than {@link ChangeRule#RETENTION}. */
+    EVENT_TOO_OLD;
 
     private static final List<ChangeOutcome> VALUES = List.of(values());
+
+    static ChangeOutcome ofApplied(boolean existed) {
+        return existed ? APPLIED_TO_EXISTING : APPLIED_TO_ABSENT;
+    }
+
+    /** Whether the change left the row as it was. */
+    public boolean isSkipped() {
+        return switch (this) {
+            case APPLIED_TO_ABSENT, APPLIED_TO_EXISTING, APPLIED_IN_PART -> false;
+            case STALE_EVENT, DELETED, NOTHING_TO_UPDATE, EVENT_TOO_OLD -> true;
+        };
+    }
 
     /** Returns one byte per outcome. */
     public static byte[] encodeAll(List<ChangeOutcome> outcomes) {

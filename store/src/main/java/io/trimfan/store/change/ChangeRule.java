@@ -1,14 +1,23 @@
 package io.trimfan.store.change;
 
-import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.row.Row;
-import io.trimfan.core.row.RowFormat;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.function.LongFunction;
+import io.trimfan.core.row.GroupLayout;
+import java.nio.BufferUnderflowException;
+import java.util.List;
+import java.time.Duration;
+import io.trimfan.core.row.RowFormat;
+import io.trimfan.core.row.Row;
 import org.jspecify.annotations.Nullable;
+import static io.trimfan.core.TrimfanException.invalidArgument;
 
 /** What a change does to an entity. A pure function, so every replica and every kind of store gets the same result. */
 public final class ChangeRule {
-    /** The entity after a change. */
+    /** How long a deletion is remembered. An older event creates no row, because it may precede a forgotten deletion. */
+    public static final Duration RETENTION = Duration.ofDays(7);
+
+    /** The entity after a change. Even a skipped change may alter it. */
     public record Result(ChangeOutcome outcome, StoredEntity entity) {}
 
     private final LongFunction<@Nullable GroupLayout> layoutResolver;
@@ -17,26 +26,56 @@ public final class ChangeRule {
         this.layoutResolver = layoutResolver;
     }
 
-    /** Throws a {@link TrimfanException} if a row is malformed or uses an unknown layout. */
-    public Result applyChange(StoredEntity previous, EntityChange change) {
+    /** Throws a {@link TrimfanException} if the entity or the change is malformed or uses an unknown layout. */
+    public Result applyChange(StoredEntity previous, EntityChange change, long commitMillis) {
         StoredEntity content = change.content();
-        StoredEntity next = switch (change.kind()) {
+        boolean insertion = change.kind() == EntityChange.Kind.WRITE && previous.isAbsent() && content.metadata().length == 0;
+        if (insertion || change.kind() == EntityChange.Kind.IMPORT) {
+            if (insertion || content.hasRow()) {
+                var _ = decodeRow(content);
+            }
+            var _ = EntityMetadata.decode(content.metadata());
+            return new Result(ChangeOutcome.ofApplied(previous.hasRow()), content);
+        }
+        try {
+            return applyEvent(previous, change, commitMillis);
+        } catch (BufferUnderflowException | IndexOutOfBoundsException _) {
+            throw invalidArgument("a change of %s id=%d has malformed parameters", change.scope(), change.id());
+        }
+    }
+
+    private Result applyEvent(StoredEntity previous, EntityChange change, long commitMillis) {
+        ByteBuffer parameters = ByteBuffer.wrap(change.content().metadata());
+        long eventMillis = parameters.hasRemaining() ? parameters.getLong() : EntityChange.NO_EVENT_TIME;
+        EntityMetadata metadata = EntityMetadata.decode(previous.metadata());
+        if (change.kind() == EntityChange.Kind.DELETE && eventMillis == EntityChange.NO_EVENT_TIME) {
+            // The row is not decoded, so a malformed one can be deleted.
+            EntityState state = new EntityState(null, metadata, commitMillis);
+            var _ = state.applyDeletion(eventMillis);
+            return new Result(ChangeOutcome.ofApplied(previous.hasRow()), state.encode());
+        }
+        EntityState state = new EntityState(previous.hasRow() ? decodeRow(previous) : null, metadata, commitMillis);
+        ChangeOutcome outcome = switch (change.kind()) {
             case WRITE -> {
-                Row row = decodeRow(content);
-                yield previous.hasRow()
-                        ? StoredEntity.ofRow(RowFormat.merge(decodeRow(previous), row.getRevision(), row.copyGroups()))
-                        : content;
-            }
-            case DELETE -> StoredEntity.ABSENT;
-            case IMPORT -> {
-                if (content.hasRow()) {
-                    var _ = decodeRow(content);
+                Row row = decodeRow(change.content());
+                long[] ttlMillis = new long[row.getLayouts().size()];
+                if (parameters.hasRemaining()) {
+                    parameters.asLongBuffer().get(ttlMillis);
                 }
-                yield content;
+                yield state.applyWrite(row, eventMillis, ttlMillis);
             }
+            case UPDATE -> {
+                long revision = parameters.getLong();
+                List<FeatureAssignment> assignments = new ArrayList<>();
+                while (parameters.hasRemaining()) {
+                    assignments.add(FeatureAssignment.readFrom(parameters, layoutResolver));
+                }
+                yield state.applyUpdate(revision, assignments, eventMillis);
+            }
+            case DELETE -> state.applyDeletion(eventMillis);
+            case EXPIRE, IMPORT -> ChangeOutcome.ofApplied(previous.hasRow());
         };
-        return new Result(
-                previous.hasRow() ? ChangeOutcome.APPLIED_TO_EXISTING : ChangeOutcome.APPLIED_TO_ABSENT, next);
+        return new Result(outcome, state.encode());
     }
 
     private Row decodeRow(StoredEntity entity) {

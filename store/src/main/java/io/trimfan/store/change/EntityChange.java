@@ -1,27 +1,73 @@
 package io.trimfan.store.change;
 
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import io.trimfan.core.catalog.Scope;
+import java.util.Arrays;
+import java.util.List;
 
-/** One change of one entity. A row in {@code content} carries its revision. */
+/**
+ * One change of one entity. A row in {@code content} carries its revision. Except in an import, the content's metadata
+ * holds the change's parameters: nothing, or a big-endian int64 event time and then what the {@link Kind} says.
+ */
 public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content) {
+    /** A change without an event time always applies. */
+    public static final long NO_EVENT_TIME = EntityMetadata.NO_TIME;
+
     /** The ordinals are stored and sent, so new constants go last. */
     public enum Kind {
-        /** Replaces the groups that the content's row has, and keeps the others. */
+        /** Replaces the groups that the content's row has. Parameters: each group's int64 time to live in milliseconds, or 0. */
         WRITE,
         DELETE,
         /** Stores the content as it is, for a copy or a restore. */
-        IMPORT
+        IMPORT,
+        /** Changes some features. Parameters: the int64 revision, and each {@link FeatureAssignment}. */
+        UPDATE,
+        /** Only removes what has expired, as every other change except an import does first. */
+        EXPIRE
     }
 
     public static EntityChange ofWrite(Scope scope, long id, byte[] encodedRow) {
         return new EntityChange(Kind.WRITE, scope, id, StoredEntity.ofRow(encodedRow));
     }
 
+    /** {@code ttlMillis} has an element for each group of the row, which is 0 if the group does not expire. */
+    public static EntityChange ofWrite(Scope scope, long id, byte[] encodedRow, long eventTimeMillis, long[] ttlMillis) {
+        ByteArrayDataOutput parameters = startParameters(eventTimeMillis);
+        Arrays.stream(ttlMillis).forEach(parameters::writeLong);
+        return new EntityChange(Kind.WRITE, scope, id, new StoredEntity(encodedRow, parameters.toByteArray()));
+    }
+
+    public static EntityChange ofUpdate(Scope scope, long id, long revision, List<FeatureAssignment> assignments, long eventTimeMillis) {
+        ByteArrayDataOutput parameters = startParameters(eventTimeMillis);
+        parameters.writeLong(revision);
+        assignments.forEach(assignment -> assignment.writeTo(parameters));
+        return ofParameters(Kind.UPDATE, scope, id, parameters);
+    }
+
     public static EntityChange ofDeletion(Scope scope, long id) {
         return new EntityChange(Kind.DELETE, scope, id, StoredEntity.ABSENT);
     }
 
+    public static EntityChange ofDeletion(Scope scope, long id, long eventTimeMillis) {
+        return ofParameters(Kind.DELETE, scope, id, startParameters(eventTimeMillis));
+    }
+
     public static EntityChange ofImport(Scope scope, long id, StoredEntity entity) {
         return new EntityChange(Kind.IMPORT, scope, id, entity);
+    }
+
+    public static EntityChange ofExpiry(Scope scope, long id) {
+        return new EntityChange(Kind.EXPIRE, scope, id, StoredEntity.ABSENT);
+    }
+
+    private static ByteArrayDataOutput startParameters(long eventTimeMillis) {
+        ByteArrayDataOutput parameters = ByteStreams.newDataOutput();
+        parameters.writeLong(eventTimeMillis);
+        return parameters;
+    }
+
+    private static EntityChange ofParameters(Kind kind, Scope scope, long id, ByteArrayDataOutput parameters) {
+        return new EntityChange(kind, scope, id, new StoredEntity(StoredEntity.ABSENT.row(), parameters.toByteArray()));
     }
 }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public record StoredEntity(byte[] row, byte[] metadata) {
     public static final StoredEntity ABSENT = new StoredEntity(new byte[0], new byte[0]);
 
+    /** The expiry time of what does not expire. */
+    public static final long NEVER = Long.MAX_VALUE;
+
     /** The first byte of an encoding with metadata. A row starts with its format version, which is lower. */
     private static final byte METADATA_MARKER = (byte) 0x80;
 
@@ -56,6 +59,16 @@ public record StoredEntity(byte[] row, byte[] metadata) {
 
     public static StoredEntity ofRow(byte[] row) {
         return new StoredEntity(row, ABSENT.metadata);
+    }
+
+    /** For a store that keeps the two parts apart. A null part is missing. */
+    public static StoredEntity ofParts(byte @Nullable [] row, byte @Nullable [] metadata) {
+        return new StoredEntity(row == null ? ABSENT.row : row, metadata == null ? ABSENT.metadata : metadata);
+    }
+
+    /** Returns the first time at which {@link EntityChange#ofExpiry} changes this entity, or {@link #NEVER}. */
+    public long getExpiryMillis() {
+        return metadata.length == 0 ? NEVER : EntityMetadata.decode(metadata).getExpiryMillis(hasRow());
     }
 
     public boolean hasRow() {

@@ -1,0 +1,73 @@
+package io.trimfan.store.backend;
+
+import org.slf4j.LoggerFactory;
+import java.util.List;
+import org.slf4j.Logger;
+import java.time.Duration;
+import io.trimfan.store.change.EntityChange;
+import java.util.concurrent.ExecutionException;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/**
+ * Makes a writer also remove what has expired, for a store that has no process of its own to do so. Every client sweeps,
+ * which is safe because an expiry changes nothing the second time.
+ */
+public final class ExpirySweeper implements ChangeWriter {
+    private static final Logger logger = LoggerFactory.getLogger(ExpirySweeper.class);
+
+    private static final Duration INTERVAL = Duration.ofMillis(500);
+    private static final int BATCH_SIZE = 1024;
+
+    private final ChangeWriter writer;
+    private final IntFunction<CompletableFuture<List<EntityChange>>> expiryFinder;
+    private final Thread thread;
+
+    /** {@code expiryFinder} returns the expiries that are due, up to the given count. */
+    public ExpirySweeper(ChangeWriter writer, IntFunction<CompletableFuture<List<EntityChange>>> expiryFinder) {
+        this.writer = writer;
+        this.expiryFinder = expiryFinder;
+        thread = Thread.ofVirtual().name("store-expiry").start(this::runSweeps);
+    }
+
+    private void runSweeps() {
+        boolean failing = false;
+        while (true) {
+            try {
+                Thread.sleep(INTERVAL);
+                applyDueExpiries();
+                failing = false;
+            } catch (InterruptedException _) {
+                return;
+            } catch (ExecutionException | RuntimeException e) {
+                if (!failing) {
+                    logger.warn("Cannot remove the feature store's expired rows: {}", StoreFutures.describeCause(e));
+                }
+                failing = true;
+            }
+        }
+    }
+
+    private void applyDueExpiries() throws InterruptedException, ExecutionException {
+        for (int count = BATCH_SIZE; count == BATCH_SIZE; ) {
+            List<RowChange> expiries = expiryFinder.apply(BATCH_SIZE).get().stream().map(expiry -> new RowChange(expiry, List.of())).toList();
+            count = expiries.size();
+            if (count > 0) {
+                writer.submitChanges(expiries).get();
+            }
+        }
+    }
+
+    @Override
+    public CompletableFuture<StoreBackend.Commit> submitChanges(List<RowChange> changes) {
+        return writer.submitChanges(changes);
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        Uninterruptibles.joinUninterruptibly(thread);
+        writer.close();
+    }
+}
