@@ -16,6 +16,7 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
@@ -23,6 +24,7 @@ import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.admission.RootMemory;
+import io.trimfan.root.api.call.ApiLimits;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.io.BufferedReader;
@@ -44,6 +46,7 @@ class ScoreApiTest extends AbstractApiTest {
             FakeScoringService.CATALOG.getUnionSignature().getId();
 
     private static final ScoreRequest LARGE_REQUEST = ScoreRequest.newBuilder()
+            .setUserId(1)
             .addAllCandidateIds(Collections.nCopies(5_000, 1L))
             .build();
 
@@ -122,6 +125,7 @@ class ScoreApiTest extends AbstractApiTest {
     @Test
     void oversizedRequestsAreRefusedAndConnectionsStayUsable() {
         ScoreRequest largest = ScoreRequest.newBuilder()
+                .setUserId(1)
                 .addAllCandidateIds(Collections.nCopies(ApiLimits.MAX_ENTITY_COUNT, 1L))
                 .build();
         ScoreRequest tooLong = REQUEST.toBuilder()
@@ -139,6 +143,10 @@ class ScoreApiTest extends AbstractApiTest {
                 413,
                 "TOO_LARGE",
                 "16777216 bytes");
+        assertThatThrownBy(() -> api.callScore(tooLong))
+                .isInstanceOfSatisfying(
+                        StatusRuntimeException.class,
+                        error -> assertThat(error.getTrailers().toString()).contains("grpc-retry-pushback-ms=-1"));
         // More bytes in total than the shared budget, which each failed call must therefore return.
         for (int index = 0; index <= RootMemory.MAX_BODY_BYTES / ApiLimits.MAX_BODY_BYTES; index++) {
             assertError(() -> api.callScore(tooLong), Status.Code.RESOURCE_EXHAUSTED, "16777216 bytes");
