@@ -3,6 +3,7 @@ package io.trimfan.storeserver.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -129,6 +131,10 @@ public final class RaftReplica implements AutoCloseable {
             return;
         }
         proofs.recordCommitIndex(leader.commitIndex(), round.startNanos());
+        if (leader.nodeId() == self.id()) {
+            sender.confirmFollowers(
+                    Maps.filterValues(statuses, status -> Objects.equals(status.leaderId(), self.id()))::containsKey);
+        }
         NodeStatus leaderStatus = requireNonNull(statuses.get(leader.nodeId()));
         if (leaderStatus.members().stream()
                 .noneMatch(member -> member.id() == self.id() && member.shard() == self.shard())) {

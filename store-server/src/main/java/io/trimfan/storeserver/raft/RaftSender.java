@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -152,6 +153,16 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
                 }
             }
         }
+    }
+
+    /**
+     * Tells Ratis that the given members still follow this leader. It hears from a follower only after its fsync, and
+     * would step down whenever two disks are slow at once.
+     */
+    void confirmFollowers(IntPredicate isFollowing) {
+        getFollowers().stream()
+                .filter(follower -> isFollowing.test(ShardPeers.toNodeId(follower.getId())))
+                .forEach(FollowerInfo::updateLastRpcResponseTime);
     }
 
     Duration getTimeSinceSnapshotChunk() {

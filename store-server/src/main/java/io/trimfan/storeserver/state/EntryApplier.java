@@ -97,6 +97,11 @@ final class EntryApplier {
                 throw e;
             }
             return BatchResults.encodeFailure(e.getCode(), e.getMessage());
+        } catch (RuntimeException e) {
+            // The same bytes fail on every replica and at every restart, so they must not stop the shard.
+            return BatchResults.encodeFailure(
+                    Code.INVALID_ARGUMENT,
+                    "a batch of changes is malformed: " + e.getClass().getSimpleName());
         }
         transaction.commit();
         changedEntities.addAll(batchEntities);
