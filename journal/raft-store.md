@@ -1,0 +1,69 @@
+# The feature store on Raft
+
+## The problem
+
+Two independent checks lost acknowledged writes on Valkey Cluster, in five ways and then in three. Each loss came through the
+Cluster's gossip, which decides who owns a slot without asking our layer. So consensus moved to a library that does nothing else.
+
+Throwaway prototypes of two replacements, mostly single runs on one busy machine, with fsync before the acknowledgement:
+
+| | Apache Ratis and RocksDB | Kafka, with rebuildable views |
+| --- | --- | --- |
+| 2,000 writes/s, p50 / p99 | 5-16 / 23-42 ms | 18-42 / 56-95 ms |
+| Bulk load | 34,000-46,000 rows/s | 99,000 rows/s |
+| Write stall when the leader is killed or paused | 1.0-1.5 s | 4-6 s |
+| An old disk, a lagging node, then the leader dies | lost writes in 3 of 3 runs, and in 0 of 4 with a vote guard | lost writes in 1 of 2 |
+
+Ratis won on latency and failover, and because a state machine of our own can return what a deletion or an update did.
+
+## One process per replica
+
+A node holds one replica of one shard. Ratis can run many groups in one server, but then a damaged shard restarts its neighbours,
+and placement needs a design of its own. The main job needs one shard.
+
+## The vote guard
+
+Raft assumes that a disk never forgets. An old, empty or truncated disk breaks that, and a node cannot detect an old one. `VoteGuard`
+has the rule and its argument. `VoteGuardTest` runs the real class in a model of Raft, over 20,000 random schedules in which one
+disk reverts to any earlier state. None breaks a safety property, and all commit again afterwards. Without any one of the guard's three
+checks (votes, own candidacy, leaders), some schedule does break one.
+
+The first design read the floors once. That can deadlock: a floor may be an uncommitted entry whose only copy is then lost, and
+no candidate ever reaches it. The guard now keeps reading, and keeps the lowest complete reading.
+
+The guard also made two other things simple.
+
+- **A torn log is truncated** at the first bad checksum. By default Ratis refuses to start, and a power loss can tear all three logs.
+- **A damaged replica is deleted,** since an empty disk is only a very old one. That waits until the other voters have a leader, so a
+  fault common to all nodes deletes nothing.
+
+## What reading Ratis 3.3.1 changed
+
+These come from its source, and not from observed failures.
+
+| Plan | Finding | Now |
+| --- | --- | --- |
+| Prove freshness with Ratis's ReadIndex | `ReadIndexHeartbeats` skips the round of heartbeats when the commit index has been confirmed before. A deposed leader's index does not move, so it would keep answering until it steps down. | Each replica polls the voters every 200 ms, and accepts a leader's commit index when a majority is in no later term (`PollRound`). The same poll feeds the guard and the status. |
+| Ratis's gRPC transport, with a server interceptor | Its client has no hook, so it cannot send a token or stop the node's own candidacy. | Ratis's four requests go over our peer port, with its default appender. That sends one request at a time per follower, and large entries make up for it. |
+| An emptied follower catches up by itself | The leader's match index never decreases, and it retries just after that index. | A rejection at or below the match index resets it. |
+| Ratis installs snapshots durably | It never calls fsync on the received files before it deletes the log. | The state machine does, in `pause`. |
+| A leader with a stalled disk loses its leadership | It keeps sending heartbeats, and commits nothing that it has not synced. | It hands over when it is a second behind both other voters. |
+| Ratis's retry cache prevents duplicates | It is not part of a snapshot, and it expires by local time. | Each writer numbers its batches, and the state machine stores the next number and the pending results. This also covers a client that moves to another replica. |
+
+Another option for proofs was to commit an empty entry per replica every 200 ms. It is simpler, but makes every proof wait for two
+fsyncs, so one slow leader's disk would fail reads.
+
+## The store's ID
+
+The ID is a hash of the founders' random disk IDs, so they agree on it without a coordinator or an `init` command. A node whose disk
+ID is not among them knows that it was emptied. It joins only on the word of two nodes of its shard. With "node 1 picks the ID", a
+shard whose three disks were emptied would have come back as a healthy shard without rows.
+
+## RocksDB
+
+The working database has no write-ahead log, because the Raft log is one. Every start rebuilds it from the snapshot's hard links, so
+there is one recovery path and it runs at every start. The checkpoint is written on another thread, and Ratis's `takeSnapshot` only
+renames it, so writes do not wait for a flush.
+
+Keys start with a hash of the ID, so a sample is one seek and a short scan. Memory-mapped reads gained nothing: 170 random rows of
+two million took 1.1-1.4 ms with them and 1.3-1.6 ms without, in one run each, during compaction.
