@@ -53,7 +53,7 @@ public final class RootServer implements AutoCloseable {
         traces = otlpEndpoint == null ? null : TraceExporter.createOtlp(otlpEndpoint, node.id());
         TlsFiles tls = node.credentials().getTls();
         SslContext sslContext = tls == null ? null : tls.createClientContext();
-        store = FeatureStore.open(options.featureStore());
+        store = FeatureStore.open(options.featureStore(), node.credentials());
         registry = RegistryClient.connect(node.registry(), node.credentials());
         lanes = new EventLoops("lane", node.threadCount());
         senders = new SenderPool(node.threadCount());

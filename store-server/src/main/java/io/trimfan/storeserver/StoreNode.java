@@ -1,6 +1,7 @@
 package io.trimfan.storeserver;
 
 import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -14,6 +15,7 @@ import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.peer.PeerMethod;
 import io.trimfan.storeserver.peer.PeerServer;
 import io.trimfan.storeserver.raft.ReplicaEvents;
+import io.trimfan.storeserver.wire.StoreServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -42,7 +44,8 @@ public final class StoreNode implements AutoCloseable {
             replica = new LocalReplica(directory, supervisor, events);
             resources.register(
                     new PeerServer(options.host(), self.peerPort(), options.credentials(), new PeerHandler())::close);
-            // CLIENT PORT
+            resources.register(new StoreServer(
+                    HostAndPort.fromParts(options.host(), self.port()), options.credentials(), replica)::close);
             StoreGauges.register(registry, tags, supervisor, directory);
             AdminServer admin = AdminServer.start(
                     options.host(),

@@ -4,9 +4,11 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.store.backend.StoreFutures.startOperation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.snapshot.RowFetch;
@@ -19,12 +21,15 @@ import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreBackend.Commit;
 import io.trimfan.store.backend.StoreBackend.EncodedFetch;
 import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
@@ -49,6 +54,27 @@ final class BackedFeatureStore implements FeatureStore {
         this.backend = backend;
         layouts = new LayoutCache(backend);
         writer = backend.createWriter(layouts);
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids) {
+        return startOperation(() -> {
+            checkScope(scope);
+            return backend.fetchRows(scope, ids).thenCompose(encodedRows -> decodeRows(scope, ids, encodedRows));
+        });
+    }
+
+    @Override
+    public StoreScan openScan() {
+        return backend.openScan();
+    }
+
+    @Override
+    public CompletableFuture<?> importEntities(List<GroupLayout> rowLayouts, List<EntityChange> imports) {
+        Map<Long, GroupLayout> layoutsById = Maps.uniqueIndex(Set.copyOf(rowLayouts), GroupLayout::getId);
+        return awaitSync(startOperation(() -> writer.submitChanges(imports.stream()
+                .map(change -> RowChange.ofImport(change, layoutsById))
+                .toList())));
     }
 
     @Override

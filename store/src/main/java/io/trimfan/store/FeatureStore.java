@@ -3,11 +3,16 @@ package io.trimfan.store;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.node.Credentials;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreUri;
+import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.feed.ChangeListener;
+import io.trimfan.store.replicated.ReplicatedBackend;
+import io.trimfan.store.replicated.ReplicatedUri;
 import io.trimfan.store.sqlite.SqliteBackend;
 import io.trimfan.store.valkey.ValkeyBackend;
 import java.util.List;
@@ -25,11 +30,19 @@ public interface FeatureStore extends AutoCloseable {
     /** The limit on entities in one write or deletion. */
     int MAX_BATCH_SIZE = 65_536;
 
-    /**
-     * Connects to the store at {@code uri}: {@code sqlite:PATH}, {@code valkey[s]://HOST:PORT} or {@code
-     * redis[s]://HOST:PORT}. A valid URI holds no secret.
-     */
+    /** Like {@link #open(String, Credentials)}, without tokens. */
     static FeatureStore open(String uri) {
+        return open(uri, Credentials.NONE);
+    }
+
+    /**
+     * Connects to the store at {@code uri}: {@code trimfan://HOST:PORT,...}, {@code sqlite:PATH}, {@code valkey[s]://HOST:PORT}
+     * or {@code redis[s]://HOST:PORT}. A valid URI holds no secret. Only the first kind uses {@code credentials}.
+     */
+    static FeatureStore open(String uri, Credentials credentials) {
+        if (uri.startsWith(ReplicatedUri.PREFIX)) {
+            return new BackedFeatureStore(ReplicatedBackend.open(ReplicatedUri.parse(uri), credentials));
+        }
         return new BackedFeatureStore(
                 switch (StoreUri.parse(uri)) {
                     case StoreUri.Sqlite sqlite -> SqliteBackend.open(sqlite.file());
@@ -37,10 +50,8 @@ public interface FeatureStore extends AutoCloseable {
                 });
     }
 
-    /** Returns the row of each ID. An element is null only if the store answered that it has no such entity. */
-    default CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids) {
-        return startFetch(scope, ids).rows();
-    }
+    /** Returns the row of each ID, with every write that was acknowledged before this call, or null if there is no such entity. */
+    CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids);
 
     /** Like {@link #fetchRows}, for a caller that can use some of the rows, or older ones, while a shard is stalled. */
     RowFetch startFetch(Scope scope, long[] ids);
@@ -55,6 +66,12 @@ public interface FeatureStore extends AutoCloseable {
 
     /** Deletes every group of each entity. Returns how many of the entities existed, once the deletion is durable. */
     CompletableFuture<Integer> deleteEntities(Scope scope, long[] ids);
+
+    /** Stores whole entities with their revisions, and completes once they are durable. Their rows must use only {@code layouts}. */
+    CompletableFuture<?> importEntities(List<GroupLayout> layouts, List<EntityChange> imports);
+
+    /** Blocks until the scan has its snapshot, which includes every acknowledged write. */
+    StoreScan openScan();
 
     /** Returns up to {@code maxRowCount} rows, selected independently of ID order, age and content. */
     CompletableFuture<List<Row>> sampleRows(Scope scope, int maxRowCount);

@@ -27,7 +27,7 @@ class ArchitectureTest {
             reuse     | core
             model     | core
             node      | core
-            store     | core
+            store     | core node transport
             ingest    | core store
             transport | core node reuse
             registry  | core node

@@ -33,12 +33,12 @@ public record Frame(ByteBuf header, Payload body) {
     static final int MAX_HEADER_LENGTH = 64;
 
     /** Returns an empty header, positioned for the message's fixed fields. */
-    static ByteBuf allocateHeader() {
+    public static ByteBuf allocateHeader() {
         return ALLOCATOR.directBuffer(MAX_HEADER_LENGTH, MAX_HEADER_LENGTH).writerIndex(FIELDS_OFFSET);
     }
 
     /** Completes {@code header}. The frame takes ownership of both buffers. */
-    static Frame of(int type, ByteBuf header, Payload body) {
+    public static Frame of(int type, ByteBuf header, Payload body) {
         int headerLength = header.writerIndex();
         header.setByte(HEADER_LENGTH_OFFSET, headerLength)
                 .setByte(TYPE_OFFSET, type)
@@ -104,11 +104,11 @@ public record Frame(ByteBuf header, Payload body) {
         return header.readableBytes() + body.getSize();
     }
 
-    int getType() {
+    public int getType() {
         return header.getUnsignedByte(TYPE_OFFSET);
     }
 
-    ByteBuf sliceFields() {
+    public ByteBuf sliceFields() {
         return header.slice(FIELDS_OFFSET, header.readableBytes() - FIELDS_OFFSET);
     }
 

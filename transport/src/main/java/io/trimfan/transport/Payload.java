@@ -37,7 +37,7 @@ public record Payload(ByteBuf buffer, int checksum) {
     }
 
     /** Returns an empty buffer with room for a frame header before it. */
-    static ByteBuf allocateBuffer(int capacity) {
+    public static ByteBuf allocateBuffer(int capacity) {
         int start = Frame.MAX_HEADER_LENGTH;
         return Frame.ALLOCATOR.directBuffer(start + capacity).setIndex(start, start);
     }

@@ -48,7 +48,9 @@ public final class PreflightOptions {
         Signature proposed = new ModelAdmin(client).getSignature(target.model(), target.version());
         BackfillCheck backfill = new BackfillCheck(new CatalogAdmin(client).getCatalog(), stable, proposed);
         boolean needsSample = dryRun || !(force || backfill.listNewGroups().isEmpty());
-        StoreSample sample = needsSample ? StoreSample.readSample(cluster.featureStore()) : new StoreSample(Map.of());
+        StoreSample sample = needsSample
+                ? StoreSample.readSample(cluster.featureStore(), cluster.loadCredentials())
+                : new StoreSample(Map.of());
         List<String> warnings = force ? List.of() : backfill.checkCoverage(sample);
         return dryRun
                 ? new DeploymentChange(preview, false, SignatureDiff.of(stable, proposed, sample), warnings)

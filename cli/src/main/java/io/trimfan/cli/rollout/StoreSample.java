@@ -7,6 +7,7 @@ import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.backend.StoreFutures;
 import java.util.List;
@@ -17,8 +18,8 @@ record StoreSample(Map<Scope, List<Row>> rowsByScope) {
     private static final int ROW_COUNT = 1000;
     private static final int DECODED_ROW_COUNT = 200;
 
-    static StoreSample readSample(String featureStoreUri) {
-        try (FeatureStore store = FeatureStore.open(featureStoreUri)) {
+    static StoreSample readSample(String featureStoreUri, Credentials credentials) {
+        try (FeatureStore store = FeatureStore.open(featureStoreUri, credentials)) {
             return new StoreSample(Map.of(
                     Scope.USER, StoreFutures.awaitResult(store.sampleRows(Scope.USER, ROW_COUNT)),
                     Scope.CANDIDATE, StoreFutures.awaitResult(store.sampleRows(Scope.CANDIDATE, ROW_COUNT))));

@@ -3,18 +3,31 @@ package io.trimfan.store.backend;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.change.StoredEntity;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write or deletion of one entity.
  *
  * @param groups the groups to replace; empty for a deletion
  * @param encodedRow the row to store if the entity has no other group; empty for a deletion
+ * @param importedMetadata null unless the change imports a whole entity
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would double the cost of a bulk load.
-public record RowChange(Scope scope, long id, long revision, List<PackedGroup> groups, byte[] encodedRow) {
+public record RowChange(
+        Scope scope,
+        long id,
+        long revision,
+        List<PackedGroup> groups,
+        byte[] encodedRow,
+        byte @Nullable [] importedMetadata) {
     /** The approximate heap size of a queued change apart from its values. */
     public static final long OVERHEAD_BYTES = 256;
 
@@ -29,11 +42,25 @@ public record RowChange(Scope scope, long id, long revision, List<PackedGroup> g
                         id);
             }
         }
-        return new RowChange(scope, id, revision, groups, RowFormat.encode(revision, groups));
+        return new RowChange(scope, id, revision, groups, RowFormat.encode(revision, groups), null);
     }
 
     public static RowChange ofDeletion(Scope scope, long id) {
-        return new RowChange(scope, id, 0, List.of(), new byte[0]);
+        return new RowChange(scope, id, 0, List.of(), new byte[0], null);
+    }
+
+    public static RowChange ofImport(EntityChange change, Map<Long, GroupLayout> layoutsById) {
+        StoredEntity entity = change.content();
+        Row row = entity.hasRow() ? RowFormat.decode(entity.row(), layoutsById::get) : Row.of(0, List.of());
+        return new RowChange(
+                change.scope(), change.id(), row.getRevision(), row.copyGroups(), entity.row(), entity.metadata());
+    }
+
+    public EntityChange toEntityChange() {
+        if (importedMetadata != null) {
+            return EntityChange.ofImport(scope, id, new StoredEntity(encodedRow, importedMetadata));
+        }
+        return isDeletion() ? EntityChange.ofDeletion(scope, id) : EntityChange.ofWrite(scope, id, encodedRow);
     }
 
     public boolean isDeletion() {

@@ -1,7 +1,10 @@
 package io.trimfan.store.backend;
 
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.store.StoreScan;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.util.BitSet;
@@ -25,8 +28,27 @@ public interface StoreBackend extends AutoCloseable {
             CompletableFuture<byte[] @Nullable []> rows,
             CompletableFuture<List<RowFetch.FallbackRow<byte[]>>> fallbackRows) {}
 
+    /**
+     * One shard's answer to a fetch.
+     *
+     * @param rows null where the store has no such entity
+     * @param ageNanos the rows may lack the writes of other processes from this long before the start of the fetch
+     * @param superseded the indexes of the rows that may lack a change that the feed has already reported
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded) {}
+
     /** Starts reading encoded rows. Never blocks. */
     EncodedFetch startFetch(Scope scope, long[] ids);
+
+    /** Reads rows that have every write that was acknowledged before this call. Never blocks. */
+    default CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids) {
+        return startFetch(scope, ids).rows();
+    }
+
+    default StoreScan openScan() {
+        throw new TrimfanException(Code.FAILED_PRECONDITION, "this kind of feature store cannot be scanned");
+    }
 
     /** Returns the JSON of a layout. Never blocks. */
     CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId);

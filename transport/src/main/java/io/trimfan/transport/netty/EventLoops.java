@@ -39,7 +39,7 @@ public final class EventLoops implements AutoCloseable {
         return group;
     }
 
-    static Channel createSocketChannel() {
+    public static Channel createSocketChannel() {
         return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
     }
 

@@ -15,10 +15,11 @@ import io.trimfan.node.TlsFiles;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.LinkListener;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A leaf's listening socket. It closes with its event loops. */
+/** A node's listening socket. It closes with its event loops. */
 public final class LinkServer {
     private static final int READ_SIZE = 1 << 20;
 
@@ -30,6 +31,16 @@ public final class LinkServer {
             HostAndPort address,
             @Nullable TlsFiles tls,
             Supplier<LinkListener> listenerFactory) {
+        return bindSocket(
+                eventLoops,
+                address,
+                tls,
+                channel -> NettyLink.install(channel, listenerFactory.get(), new DeferredFlushes(), READ_SIZE));
+    }
+
+    /** Like {@link #listen}, for another protocol: {@code initializer} adds the handlers of each connection. */
+    public static int bindSocket(
+            EventLoops eventLoops, HostAndPort address, @Nullable TlsFiles tls, Consumer<Channel> initializer) {
         SslContext sslContext = tls == null ? null : tls.createServerContext();
         ChannelFactory<ServerChannel> channelFactory = EventLoops::createServerChannel;
         ChannelFuture binding = new ServerBootstrap()
@@ -42,7 +53,7 @@ public final class LinkServer {
                         if (sslContext != null) {
                             channel.pipeline().addLast(sslContext.newHandler(Frame.ALLOCATOR));
                         }
-                        NettyLink.install(channel, listenerFactory.get(), new DeferredFlushes(), READ_SIZE);
+                        initializer.accept(channel);
                     }
                 })
                 .bind(address.getHost(), address.getPort())

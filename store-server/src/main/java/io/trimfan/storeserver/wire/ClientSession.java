@@ -1,0 +1,220 @@
+package io.trimfan.storeserver.wire;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.node.Credentials;
+import io.trimfan.node.Role;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.change.ChangeBatch;
+import io.trimfan.store.wire.Reply;
+import io.trimfan.store.wire.Request;
+import io.trimfan.store.wire.StoreCodec;
+import io.trimfan.store.wire.StoreFrameDecoder;
+import io.trimfan.store.wire.StoreMessage;
+import io.trimfan.store.wire.StoreMessage.Envelope;
+import io.trimfan.storeserver.ShardReplica;
+import io.trimfan.storeserver.ShardReplica.Proof;
+import io.trimfan.transport.Frame;
+import io.trimfan.transport.ProtocolException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's end of one client connection. Only the channel's event loop accesses its mutable state. */
+final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
+    private static final Logger logger = LoggerFactory.getLogger(ClientSession.class);
+
+    /** Clients send a heartbeat every second. */
+    private static final int IDLE_TIMEOUT_SECONDS = 30;
+
+    private static final int MAX_REQUEST_BYTES = ChangeBatch.MAX_BYTES + Integer.BYTES;
+    private static final int CHANGE_PAGE_SIZE = 4096;
+    private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(8 << 20, 16 << 20);
+
+    private final Channel channel;
+    private final Credentials credentials;
+    private final ShardReplica replica;
+    private final ReadScheduler reads;
+    private boolean authenticated;
+    private boolean writeAuthorized;
+    private @Nullable CompletableFuture<ScanCursor> scan;
+
+    private ClientSession(Channel channel, Credentials credentials, ShardReplica replica, ReadScheduler reads) {
+        this.channel = channel;
+        this.credentials = credentials;
+        this.replica = replica;
+        this.reads = reads;
+    }
+
+    static void install(Channel channel, Credentials credentials, ShardReplica replica, ReadScheduler reads) {
+        ClientSession session = new ClientSession(channel, credentials, replica, reads);
+        channel.config().setWriteBufferWaterMark(SEND_QUEUE_LIMITS);
+        channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS));
+        StoreFrameDecoder.install(
+                channel, () -> session.authenticated ? MAX_REQUEST_BYTES : Frame.MAX_HANDSHAKE_BODY_LENGTH, session);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Envelope envelope) {
+        if (!(envelope.message() instanceof Request<?> request)
+                || authenticated == (request instanceof Request.Hello)) {
+            throw new ProtocolException(
+                    "unexpected message %s", envelope.message().getClass().getSimpleName());
+        }
+        long requestId = envelope.requestId();
+        var _ = StoreFutures.startOperation(() -> handleRequest(request))
+                .thenApply(reply -> StoreCodec.encode(requestId, reply))
+                .exceptionally(cause -> {
+                    TrimfanException failure = StoreFutures.translateFailure(cause);
+                    return StoreCodec.encode(
+                            requestId, new Reply.Failure(failure.getCode(), String.valueOf(failure.getMessage())));
+                })
+                .thenAccept(frame -> {
+                    var _ = channel.writeAndFlush(frame);
+                });
+        if (!authenticated) {
+            var _ = channel.close();
+        }
+    }
+
+    private CompletableFuture<Reply> handleRequest(Request<?> request) {
+        long arrivalNanos = System.nanoTime();
+        Predicate<Proof> isLinearizable = proof -> proof.nanos() - arrivalNanos >= 0;
+        return switch (request) {
+            case Request.Hello hello -> completedFuture(authenticateClient(hello));
+            case Request.ReadStatus _ -> completedFuture(new Reply.Status(replica.getStatus()));
+            case Request.Fetch fetch -> {
+                checkCount("keys", fetch.keys().size(), Request.MAX_KEY_COUNT);
+                yield reads.submitRead(
+                        proof -> proof.index() >= fetch.minIndex()
+                                && (!fetch.linearizable() || isLinearizable.test(proof)),
+                        () -> readRows(fetch.keys()));
+            }
+            case Request.ReadChanges(long afterIndex) ->
+                reads.submitRead(proof -> proof.index() >= afterIndex, () -> readChanges(afterIndex));
+            case Request.ReadLayout(long layoutId) ->
+                reads.submitRead(_ -> true, () -> new Reply.Layout(replica.readLayout(layoutId)))
+                        // A layout never changes, so only its absence has to wait for a proof.
+                        .thenCompose(reply -> reply instanceof Reply.Layout layout && layout.json() != null
+                                ? completedFuture(reply)
+                                : reads.submitRead(
+                                        isLinearizable, () -> new Reply.Layout(replica.readLayout(layoutId))));
+            case Request.SampleIds(Scope scope, int maxIdCount) -> {
+                checkCount("sampled rows", maxIdCount, FeatureStore.MAX_BATCH_SIZE);
+                yield reads.submitRead(
+                        isLinearizable,
+                        () -> new Reply.Sample(EntityKey.listKeys(scope, replica.sampleIds(scope, maxIdCount))));
+            }
+            case Request.Write(byte[] batch) -> submitBatch(batch);
+            case Request.Scan _ -> {
+                if (scan == null) {
+                    scan = replica.openScan().thenApply(ScanCursor::new);
+                }
+                yield scan.thenCompose(cursor -> reads.submitRead(_ -> true, cursor::readPage));
+            }
+        };
+    }
+
+    private Reply authenticateClient(Request.Hello hello) {
+        if (hello.version() != StoreMessage.PROTOCOL_VERSION) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "the client speaks protocol version %d, expected %d",
+                    hello.version(),
+                    StoreMessage.PROTOCOL_VERSION);
+        }
+        if (!credentials.isAuthorized(Role.NODE, hello.nodeToken())) {
+            throw new TrimfanException(Code.UNAUTHENTICATED, "the node token is missing or wrong");
+        }
+        Reply reply = new Reply.Status(replica.getStatus());
+        authenticated = true;
+        writeAuthorized = credentials.isAuthorized(Role.WRITE, hello.writeToken());
+        return reply;
+    }
+
+    private static void checkCount(String name, int count, int maxCount) {
+        if (count < 0 || count > maxCount) {
+            throw new TrimfanException(Code.TOO_LARGE, "a read has %d %s, expected 0 to %d", count, name, maxCount);
+        }
+    }
+
+    private Reply readRows(List<EntityKey> keys) {
+        if (!channel.isWritable()) {
+            throw new TrimfanException(
+                    Code.RESOURCE_EXHAUSTED,
+                    "the client has not received %d bytes of earlier replies",
+                    SEND_QUEUE_LIMITS.low());
+        }
+        Scope[] scopes = new Scope[keys.size()];
+        long[] ids = new long[keys.size()];
+        for (int index = 0; index < ids.length; index++) {
+            scopes[index] = keys.get(index).scope();
+            ids[index] = keys.get(index).id();
+        }
+        ShardReplica.Rows rows = replica.readRows(scopes, ids);
+        return new Reply.Rows(
+                rows.proof().index(), System.nanoTime() - rows.proof().nanos(), rows.rows());
+    }
+
+    private Reply readChanges(long afterIndex) {
+        if (afterIndex == Request.ReadChanges.NO_INDEX) {
+            Proof proof = requireNonNull(replica.findProof(), "the replica has restarted");
+            return new Reply.Changes(proof.index(), System.nanoTime() - proof.nanos(), true, true, List.of());
+        }
+        ShardReplica.ChangePage page = replica.readChanges(afterIndex, CHANGE_PAGE_SIZE);
+        Proof proof = page.proof();
+        return new Reply.Changes(
+                page.lastIndex(),
+                proof == null ? 0 : System.nanoTime() - proof.nanos(),
+                page.truncated(),
+                proof != null,
+                page.entities().stream()
+                        .map(entity -> new EntityKey(entity.scope(), entity.id()))
+                        .toList());
+    }
+
+    private CompletableFuture<Reply> submitBatch(byte[] batch) {
+        if (!writeAuthorized) {
+            throw new TrimfanException(
+                    Code.PERMISSION_DENIED,
+                    "a write requires the same write token in the client's and the node's credentials");
+        }
+        return replica.submitBatch(batch).thenApply(commit -> new Reply.Committed(commit.index(), commit.outcomes()));
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        channel.config().setAutoRead(channel.isWritable());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (channel.isActive() && !(cause instanceof IOException)) {
+            logger.warn(
+                    "Closing the connection from {}: {}", channel.remoteAddress(), StoreFutures.describeCause(cause));
+        }
+        var _ = channel.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (scan != null) {
+            var _ = scan.thenAcceptAsync(ScanCursor::close, reads.getExecutor());
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.trimfan.storeserver.wire;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.wire.Reply;
+import io.trimfan.store.wire.Request;
+import io.trimfan.storeserver.ShardReplica;
+import io.trimfan.storeserver.ShardReplica.Proof;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Runs each read once the replica is recent enough for it, on threads that may wait for the disk. Thread-safe. */
+final class ReadScheduler implements AutoCloseable {
+    private static final int MAX_READ_COUNT = 4096;
+
+    private record Read(
+            Predicate<Proof> condition, Supplier<Reply> reader, CompletableFuture<Reply> reply, long startNanos) {
+        boolean isExpired() {
+            return System.nanoTime() - startNanos >= Request.READ_TIMEOUT_NANOS;
+        }
+    }
+
+    private final ShardReplica replica;
+    private final ExecutorService readers;
+    private final Semaphore permits = new Semaphore(MAX_READ_COUNT);
+
+    @GuardedBy("this")
+    private final List<Read> waitingReads = new ArrayList<>();
+
+    ReadScheduler(ShardReplica replica, int threadCount, ScheduledExecutorService timer) {
+        this.replica = replica;
+        readers = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("store-reader-", 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        replica.addProgressListener(this::startWaitingReads);
+        var _ = timer.scheduleWithFixedDelay(this::startWaitingReads, 1, 1, SECONDS);
+    }
+
+    CompletableFuture<Reply> submitRead(Predicate<Proof> condition, Supplier<Reply> reader) {
+        if (!permits.tryAcquire()) {
+            throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "the node has %d reads in progress", MAX_READ_COUNT);
+        }
+        Read read = new Read(condition, reader, new CompletableFuture<>(), System.nanoTime());
+        synchronized (this) {
+            if (!tryStartRead(read)) {
+                waitingReads.add(read);
+            }
+        }
+        return read.reply();
+    }
+
+    Executor getExecutor() {
+        return readers;
+    }
+
+    private synchronized void startWaitingReads() {
+        waitingReads.removeIf(this::tryStartRead);
+    }
+
+    private boolean tryStartRead(Read read) {
+        Proof proof = replica.findProof();
+        if (proof != null && !read.condition().test(proof) && !read.isExpired()) {
+            return false;
+        }
+        readers.execute(() -> runRead(read));
+        return true;
+    }
+
+    private void runRead(Read read) {
+        try {
+            // The replica may have restarted from its snapshot while the read was queued.
+            Proof proof = replica.findProof();
+            if (proof == null || !read.condition().test(proof)) {
+                throw new TrimfanException(Code.UNAVAILABLE, "the node has not caught up with a leader of its shard");
+            }
+            if (read.isExpired()) {
+                throw new TrimfanException(Code.UNAVAILABLE, "the read expired in the node's queue");
+            }
+            read.reply().complete(read.reader().get());
+        } catch (RuntimeException e) {
+            read.reply().completeExceptionally(e);
+        } finally {
+            permits.release();
+        }
+    }
+
+    @Override
+    public void close() {
+        readers.close();
+    }
+}

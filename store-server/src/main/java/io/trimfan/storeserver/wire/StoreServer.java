@@ -1,0 +1,46 @@
+package io.trimfan.storeserver.wire;
+
+import com.google.common.net.HostAndPort;
+import io.trimfan.node.Credentials;
+import io.trimfan.storeserver.ShardReplica;
+import io.trimfan.transport.netty.EventLoops;
+import io.trimfan.transport.netty.LinkServer;
+
+/** Serves a shard replica to roots and commands. */
+public final class StoreServer implements AutoCloseable {
+    private static final int MAX_EVENT_LOOP_COUNT = 4;
+
+    private final EventLoops eventLoops;
+    private final ReadScheduler reads;
+    private final int port;
+
+    public StoreServer(HostAndPort address, Credentials credentials, ShardReplica replica) {
+        credentials.checkBindAddress(address.getHost());
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        eventLoops = new EventLoops("store-server", Math.clamp(coreCount / 2, 1, MAX_EVENT_LOOP_COUNT));
+        reads = new ReadScheduler(
+                replica,
+                Math.clamp(2L * coreCount, 4, 16),
+                eventLoops.getSchedulers().getFirst().eventLoop());
+        try {
+            port = LinkServer.bindSocket(
+                    eventLoops,
+                    address,
+                    credentials.getTls(),
+                    channel -> ClientSession.install(channel, credentials, replica, reads));
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    @Override
+    public void close() {
+        eventLoops.close();
+        reads.close();
+    }
+}

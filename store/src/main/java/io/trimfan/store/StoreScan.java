@@ -1,0 +1,17 @@
+package io.trimfan.store;
+
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.change.EntityChange;
+import java.util.List;
+
+/** Every entity of a store, with each shard as of one instant. One thread uses it, and every method blocks. */
+public interface StoreScan extends AutoCloseable {
+    /** Returns the layouts that the rows use, and possibly others. */
+    List<GroupLayout> readLayouts();
+
+    /** Returns about a megabyte of the next entities, as imports. Returns none at the end. */
+    List<EntityChange> readEntities();
+
+    @Override
+    void close();
+}

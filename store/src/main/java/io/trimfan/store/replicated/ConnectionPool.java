@@ -1,0 +1,144 @@
+package io.trimfan.store.replicated;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.net.HostAndPort;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.backend.StoreFutures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a connection to every address that the URI or a member names. A connection serves the shard that its node reports,
+ * whatever was at that address before, and none if the node belongs to another store. Only the event loop may use it.
+ */
+final class ConnectionPool {
+    private static final Logger logger = LoggerFactory.getLogger(ConnectionPool.class);
+    private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+    /** The state of one address. */
+    private static final class Endpoint {
+        @Nullable
+        NodeConnection connection;
+
+        boolean connecting;
+        String failure = "";
+    }
+
+    private final NodeConnector connector;
+    private final List<HostAndPort> seeds;
+    private final UUID storeId;
+    private final Map<HostAndPort, Endpoint> endpoints = new HashMap<>();
+
+    ConnectionPool(NodeConnector connector, List<HostAndPort> seeds, UUID storeId) {
+        this.connector = connector;
+        this.seeds = seeds;
+        this.storeId = storeId;
+    }
+
+    /** Returns the open connections to the replicas of {@code shard}. */
+    List<NodeConnection> listReplicas(int shard) {
+        List<NodeConnection> replicas = new ArrayList<>();
+        for (Endpoint endpoint : endpoints.values()) {
+            NodeConnection connection = endpoint.connection;
+            // A seed may be another name for a member's address.
+            if (connection != null
+                    && isMember(connection)
+                    && connection.getStatus().shard() == shard
+                    && replicas.stream()
+                            .noneMatch(other -> other.getStatus().nodeId()
+                                    == connection.getStatus().nodeId())) {
+                replicas.add(connection);
+            }
+        }
+        return replicas;
+    }
+
+    boolean isMember(NodeConnection connection) {
+        return connection.findCloseCause() == null
+                && storeId.equals(connection.getStatus().storeId());
+    }
+
+    /** Returns the failure of an {@code operation} that timed out, with what is known about the nodes. */
+    TrimfanException createTimeoutFailure(int shard, String operation, @Nullable Throwable lastFailure) {
+        String causes = Stream.concat(
+                        Stream.ofNullable(lastFailure).map(StoreFutures::describeCause),
+                        endpoints.values().stream().map(endpoint -> endpoint.failure))
+                .filter(cause -> !cause.isEmpty())
+                .distinct()
+                .map(cause -> "; " + cause)
+                .collect(Collectors.joining());
+        return new TrimfanException(
+                Code.UNAVAILABLE, "a %s of feature store shard %d timed out%s", operation, shard, causes);
+    }
+
+    /** Is called once, and then repeats until the event loop stops. */
+    void refreshConnections() {
+        connector.getScheduler().schedule(REFRESH_INTERVAL_NANOS, this::refreshConnections);
+        Set<HostAndPort> addresses = new HashSet<>();
+        for (Endpoint endpoint : endpoints.values()) {
+            NodeConnection connection = endpoint.connection;
+            if (connection != null && isMember(connection)) {
+                addresses.add(connection.getAddress());
+                connection
+                        .getStatus()
+                        .members()
+                        .forEach(member -> addresses.add(HostAndPort.fromParts(member.host(), member.port())));
+                endpoint.failure = "";
+            } else if (connection != null) {
+                connection.close("it has store_id=%s, expected %s"
+                        .formatted(connection.getStatus().storeId(), storeId));
+                recordFailure(endpoint, requireNonNull(connection.findCloseCause()));
+                endpoint.connection = null;
+            }
+        }
+        if (!addresses.isEmpty()) {
+            endpoints
+                    .entrySet()
+                    .removeIf(entry -> !entry.getValue().connecting
+                            && !addresses.contains(entry.getKey())
+                            && !seeds.contains(entry.getKey()));
+        }
+        addresses.addAll(seeds);
+        addresses.forEach(address -> endpoints.putIfAbsent(address, new Endpoint()));
+        endpoints.forEach(this::connectEndpoint);
+    }
+
+    private void connectEndpoint(HostAndPort address, Endpoint endpoint) {
+        if (endpoint.connection != null || endpoint.connecting) {
+            return;
+        }
+        endpoint.connecting = true;
+        var _ = connector
+                .connect(address)
+                .whenCompleteAsync(
+                        (connection, failure) -> {
+                            endpoint.connecting = false;
+                            endpoint.connection = connection;
+                            if (failure != null) {
+                                recordFailure(endpoint, StoreFutures.translateFailure(failure));
+                            }
+                        },
+                        connector.getScheduler());
+    }
+
+    private static void recordFailure(Endpoint endpoint, TrimfanException failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (!message.equals(endpoint.failure)) {
+            logger.warn("Cannot use {}", message);
+        }
+        endpoint.failure = message;
+    }
+}

@@ -1,0 +1,163 @@
+package io.trimfan.store.replicated;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.hedge.HedgePolicy;
+import io.trimfan.store.wire.Reply;
+import io.trimfan.store.wire.Request;
+import io.trimfan.transport.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read of a shard. It goes to one replica, and to further ones while those are slow, fail or are stale. The first fresh
+ * reply wins, and without one the youngest. Only the event loop may use it.
+ */
+final class HedgedRead<R extends Reply> {
+    private static final long MAX_FRESH_AGE_NANOS = SECONDS.toNanos(1);
+
+    /** About what a request with the default deadline gives its fetch. */
+    private static final long TARGET_NANOS = MILLISECONDS.toNanos(70);
+
+    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+    /** A linearizable fetch waits for its replica's next proof, which a hedge would not shorten. */
+    private static final long LINEARIZABLE_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
+    private final ConnectionPool pool;
+    private final int shard;
+    private final HedgePolicy policy;
+    private final Scheduler scheduler;
+    private final Request<R> request;
+    private final long startNanos;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final List<NodeConnection> triedReplicas = new ArrayList<>(2);
+    private final List<NodeConnection> pendingReplicas = new ArrayList<>(2);
+    private Scheduler.@Nullable ScheduledTask timer;
+    private long lastSentNanos;
+    private @Nullable R staleReply;
+    private @Nullable Throwable lastFailure;
+
+    HedgedRead(ConnectionPool pool, int shard, HedgePolicy policy, Scheduler scheduler, Request<R> request) {
+        this.pool = pool;
+        this.shard = shard;
+        this.policy = policy;
+        this.scheduler = scheduler;
+        this.request = request;
+        startNanos = scheduler.getNanoTime();
+    }
+
+    CompletableFuture<R> start() {
+        policy.recordCall();
+        advanceRead();
+        return result.whenComplete((_, _) -> cancelTimer());
+    }
+
+    /** Takes the next step after the start, a timer, a failure or a stale reply. */
+    private void advanceRead() {
+        long nowNanos = scheduler.getNanoTime();
+        NodeConnection replica = selectReplica(nowNanos);
+        boolean waiting = pendingReplicas.stream()
+                .anyMatch(pending -> !pending.getDetector().isSuspected(nowNanos));
+        long waitedNanos = nowNanos - lastSentNanos;
+        long delayNanos = getHedgeDelayNanos(replica, nowNanos);
+        if (staleReply != null
+                && (replica == null || rankReplica(replica, nowNanos) > 0)
+                && (!waiting || waitedNanos >= TARGET_NANOS / 2)) {
+            result.complete(staleReply);
+        } else if (nowNanos - startNanos >= Request.READ_TIMEOUT_NANOS) {
+            result.completeExceptionally(pool.createTimeoutFailure(shard, "read", lastFailure));
+        } else if (replica == null) {
+            setTimer(staleReply == null ? RETRY_DELAY_NANOS : HedgePolicy.MIN_DELAY_NANOS, this::retryFailedReplicas);
+        } else if (waiting && (waitedNanos < delayNanos || (waitedNanos < TARGET_NANOS && !policy.tryAcquireHedge()))) {
+            setTimer(
+                    waitedNanos < delayNanos ? delayNanos - waitedNanos : HedgePolicy.MIN_DELAY_NANOS,
+                    this::advanceRead);
+        } else {
+            triedReplicas.add(replica);
+            pendingReplicas.add(replica);
+            lastSentNanos = nowNanos;
+            setTimer(getHedgeDelayNanos(null, nowNanos), this::advanceRead);
+            var _ = replica.sendRequest(request)
+                    .whenComplete((reply, failure) -> acceptOutcome(replica, reply, failure));
+        }
+    }
+
+    private void retryFailedReplicas() {
+        if (staleReply == null) {
+            triedReplicas.retainAll(pendingReplicas);
+        }
+        advanceRead();
+    }
+
+    private void acceptOutcome(NodeConnection replica, @Nullable R reply, @Nullable Throwable failure) {
+        pendingReplicas.remove(replica);
+        if (failure instanceof TrimfanException refusal && refusal.getCode() == Code.TOO_LARGE) {
+            result.completeExceptionally(refusal);
+        } else if (reply == null) {
+            lastFailure = failure;
+        } else if (reply.ageNanos() < MAX_FRESH_AGE_NANOS) {
+            result.complete(reply);
+        } else if (staleReply == null || reply.ageNanos() < staleReply.ageNanos()) {
+            staleReply = reply;
+        }
+        if (!result.isDone()) {
+            advanceRead();
+        }
+    }
+
+    private long getHedgeDelayNanos(@Nullable NodeConnection alternative, long nowNanos) {
+        return request instanceof Request.Fetch fetch && fetch.linearizable()
+                ? LINEARIZABLE_HEDGE_DELAY_NANOS
+                : policy.getDelayNanos(
+                        alternative == null ? 0 : alternative.getDetector().estimateLatencyNanos(nowNanos),
+                        TARGET_NANOS);
+    }
+
+    /** Returns an untried replica of the best rank. A random factor spreads the load over those of similar latency. */
+    private @Nullable NodeConnection selectReplica(long nowNanos) {
+        NodeConnection best = null;
+        int bestRank = Integer.MAX_VALUE;
+        double bestCost = 0;
+        for (NodeConnection replica : pool.listReplicas(shard)) {
+            int rank = rankReplica(replica, nowNanos);
+            double cost = Math.max(HedgePolicy.MIN_DELAY_NANOS / 2.0, (double)
+                            replica.getDetector().estimateLatencyNanos(nowNanos))
+                    * ThreadLocalRandom.current().nextDouble(1, 2);
+            if (!triedReplicas.contains(replica) && (rank < bestRank || (rank == bestRank && cost < bestCost))) {
+                best = replica;
+                bestRank = rank;
+                bestCost = cost;
+            }
+        }
+        return best;
+    }
+
+    /** Returns 0 for a replica that should give a fresh reply or improve on the stale one, and 2 for a silent one. */
+    private int rankReplica(NodeConnection replica, long nowNanos) {
+        if (replica.getDetector().isSuspected(nowNanos)) {
+            return 2;
+        }
+        long maxAgeNanos = staleReply == null
+                ? MAX_FRESH_AGE_NANOS
+                : Math.max(MAX_FRESH_AGE_NANOS, staleReply.ageNanos() - MAX_FRESH_AGE_NANOS);
+        return replica.getAgeNanos() < maxAgeNanos ? 0 : 1;
+    }
+
+    private void setTimer(long delayNanos, Runnable task) {
+        cancelTimer();
+        timer = scheduler.schedule(delayNanos, task);
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+}

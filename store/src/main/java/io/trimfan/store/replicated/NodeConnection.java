@@ -1,0 +1,169 @@
+package io.trimfan.store.replicated;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.net.HostAndPort;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.hedge.FailureDetector;
+import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.wire.Reply;
+import io.trimfan.store.wire.Request;
+import io.trimfan.store.wire.StoreCodec;
+import io.trimfan.store.wire.StoreMessage.Envelope;
+import io.trimfan.transport.ProtocolException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a store node. Only its event loop may use it, and its futures complete there. */
+final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
+    private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
+    private static final long MAX_SILENCE_NANOS = SECONDS.toNanos(5);
+    private static final int MAX_PENDING_CALL_COUNT = 4096;
+
+    private record PendingCall(CompletableFuture<Reply> reply, long sentNanos, boolean timed) {}
+
+    private final HostAndPort address;
+    private final Channel channel;
+    private final FailureDetector detector = new FailureDetector(System.nanoTime());
+    private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
+    private long nextRequestId;
+    private @Nullable NodeStatus status;
+    private long ageNanos = Long.MAX_VALUE;
+    private @Nullable TrimfanException closeCause;
+
+    NodeConnection(HostAndPort address, Channel channel) {
+        this.address = address;
+        this.channel = channel;
+    }
+
+    /** Completes once the node has accepted {@code hello}. From then on, heartbeats keep {@link #getStatus} current. */
+    CompletableFuture<NodeConnection> startSession(Request.Hello hello) {
+        var heartbeats = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        this::sendHeartbeat, HEARTBEAT_INTERVAL_MILLIS, HEARTBEAT_INTERVAL_MILLIS, MILLISECONDS);
+        var _ = channel.closeFuture().addListener(_ -> heartbeats.cancel(false));
+        return sendRequest(hello).thenApply(_ -> this);
+    }
+
+    <R extends Reply> CompletableFuture<R> sendRequest(Request<R> request) {
+        if (closeCause != null) {
+            return CompletableFuture.failedFuture(closeCause);
+        }
+        if (pendingCalls.size() >= MAX_PENDING_CALL_COUNT || !channel.isWritable()) {
+            return CompletableFuture.failedFuture(
+                    createFailure(Code.UNAVAILABLE, pendingCalls.size() + " requests are unanswered"));
+        }
+        // A linearizable fetch waits for the next proof, however fast the replica is.
+        boolean timed = request instanceof Request.Fetch fetch && !fetch.linearizable();
+        PendingCall call = new PendingCall(new CompletableFuture<>(), System.nanoTime(), timed);
+        ByteBuf frame = StoreCodec.encode(nextRequestId, request);
+        pendingCalls.put(nextRequestId++, call);
+        detector.recordRequest(call.sentNanos());
+        var _ = channel.writeAndFlush(frame, channel.voidPromise());
+        @SuppressWarnings("unchecked") // The protocol fixes the type of each request's reply.
+        CompletableFuture<R> reply = (CompletableFuture<R>) call.reply();
+        return reply;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Envelope envelope) {
+        PendingCall call = pendingCalls.get(envelope.requestId());
+        if (call == null || !(envelope.message() instanceof Reply reply)) {
+            throw new ProtocolException("unexpected message with requestId=%d", envelope.requestId());
+        }
+        pendingCalls.remove(envelope.requestId());
+        if (call.timed() && reply instanceof Reply.Rows) {
+            detector.recordAnswer(call.sentNanos(), System.nanoTime());
+        } else {
+            detector.recordUntimedAnswer(System.nanoTime());
+        }
+        switch (reply) {
+            case Reply.Failure failure -> {
+                ageNanos = call.timed() ? Long.MAX_VALUE : ageNanos;
+                call.reply().completeExceptionally(createFailure(failure.code(), failure.message()));
+                return;
+            }
+            case Reply.Status(NodeStatus newStatus) -> {
+                status = newStatus;
+                Long ageMillis = newStatus.proofAgeMs();
+                ageNanos = ageMillis == null ? Long.MAX_VALUE : MILLISECONDS.toNanos(ageMillis);
+            }
+            case Reply.Rows rows -> ageNanos = rows.ageNanos();
+            case Reply.Changes changes when changes.complete() -> ageNanos = changes.ageNanos();
+            default -> {}
+        }
+        call.reply().complete(reply);
+    }
+
+    private void sendHeartbeat() {
+        long silenceNanos = detector.getSilenceNanos(System.nanoTime());
+        if (silenceNanos >= MAX_SILENCE_NANOS || pendingCalls.size() >= MAX_PENDING_CALL_COUNT) {
+            close("no answer for %d ms, with %d requests pending"
+                    .formatted(NANOSECONDS.toMillis(silenceNanos), pendingCalls.size()));
+        } else if (status != null) {
+            var _ = sendRequest(new Request.ReadStatus());
+        }
+    }
+
+    HostAndPort getAddress() {
+        return address;
+    }
+
+    NodeStatus getStatus() {
+        return requireNonNull(status);
+    }
+
+    FailureDetector getDetector() {
+        return detector;
+    }
+
+    /** Returns the age that the replica last reported, or {@link Long#MAX_VALUE} if it could not be read then. */
+    long getAgeNanos() {
+        return ageNanos;
+    }
+
+    /** Returns null while the connection is open. */
+    @Nullable
+    TrimfanException findCloseCause() {
+        return closeCause;
+    }
+
+    /** Fails the pending calls with {@code reason}. */
+    void close(String reason) {
+        if (closeCause == null) {
+            TrimfanException failure = createFailure(Code.UNAVAILABLE, reason);
+            closeCause = failure;
+            var _ = channel.close();
+            pendingCalls.values().forEach(call -> call.reply().completeExceptionally(failure));
+            pendingCalls.clear();
+        }
+    }
+
+    private TrimfanException createFailure(Code code, String reason) {
+        return new TrimfanException(code, "feature store node %s: %s", address, reason);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        close(StoreFutures.describeCause(cause));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close(
+                status == null
+                        ? "the connection closed during the handshake; check the port, and that both sides use TLS or neither"
+                        : "the connection closed");
+    }
+}

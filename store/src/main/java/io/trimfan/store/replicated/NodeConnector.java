@@ -1,0 +1,107 @@
+package io.trimfan.store.replicated;
+
+import com.google.common.base.Strings;
+import com.google.common.net.HostAndPort;
+import io.netty.channel.Channel;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslContext;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.node.Credentials;
+import io.trimfan.node.Role;
+import io.trimfan.node.TlsFiles;
+import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.wire.Request;
+import io.trimfan.store.wire.StoreFrameDecoder;
+import io.trimfan.store.wire.StoreMessage;
+import io.trimfan.transport.Frame;
+import io.trimfan.transport.Scheduler;
+import io.trimfan.transport.netty.EventLoopScheduler;
+import io.trimfan.transport.netty.EventLoops;
+import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Opens authenticated connections to store nodes, all on one event loop, which it owns. Thread-safe. */
+final class NodeConnector implements AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+    private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(16 << 20, 32 << 20);
+
+    private final Request.Hello hello;
+    private final @Nullable SslContext sslContext;
+    private final EventLoops eventLoops;
+    private final EventLoopScheduler scheduler;
+    private final Set<Runnable> cancellations = ConcurrentHashMap.newKeySet();
+
+    NodeConnector(Credentials credentials) {
+        hello = new Request.Hello(
+                StoreMessage.PROTOCOL_VERSION,
+                credentials.getToken(Role.NODE),
+                Strings.nullToEmpty(credentials.findToken(Role.WRITE)));
+        TlsFiles tls = credentials.getTls();
+        sslContext = tls == null ? null : tls.createClientContext();
+        eventLoops = new EventLoops("store-client", 1);
+        scheduler = eventLoops.getSchedulers().getFirst();
+    }
+
+    Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    /** Starts {@code operation} on the event loop. The result fails if this connector closes first. */
+    <T> CompletableFuture<T> submitOperation(Supplier<CompletableFuture<T>> operation) {
+        CompletableFuture<Boolean> start = new CompletableFuture<>();
+        CompletableFuture<T> result = start.thenCompose(_ -> operation.get());
+        Runnable cancellation = () ->
+                result.completeExceptionally(new TrimfanException(Code.UNAVAILABLE, "the feature store is closed"));
+        cancellations.add(cancellation);
+        try {
+            scheduler.execute(() -> start.complete(true));
+        } catch (RejectedExecutionException _) {
+            cancellation.run();
+        }
+        return result.whenComplete((_, _) -> cancellations.remove(cancellation));
+    }
+
+    /** Completes on any thread, after the handshake. */
+    CompletableFuture<NodeConnection> connect(HostAndPort address) {
+        // Name resolution blocks, so it stays off the event loop.
+        return CompletableFuture.supplyAsync(() -> openChannel(address), Thread::startVirtualThread)
+                .thenCompose(connection -> submitOperation(() -> connection.startSession(hello)));
+    }
+
+    private NodeConnection openChannel(HostAndPort address) {
+        InetSocketAddress peer = new InetSocketAddress(address.getHost(), address.getPort());
+        if (peer.isUnresolved()) {
+            throw new TrimfanException(Code.UNAVAILABLE, "feature store node %s: the host does not resolve", address);
+        }
+        Channel channel = EventLoops.createSocketChannel();
+        channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS).setWriteBufferWaterMark(SEND_QUEUE_LIMITS);
+        if (sslContext != null) {
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), address.getHost(), address.getPort()));
+        }
+        NodeConnection connection = new NodeConnection(address, channel);
+        StoreFrameDecoder.install(channel, () -> Frame.MAX_BODY_LENGTH, connection);
+        var _ = scheduler.eventLoop().register(channel).syncUninterruptibly();
+        Throwable failure = channel.connect(peer).awaitUninterruptibly().cause();
+        if (failure != null) {
+            throw new TrimfanException(
+                    Code.UNAVAILABLE,
+                    failure,
+                    "feature store node %s: %s",
+                    address,
+                    StoreFutures.describeCause(failure));
+        }
+        return connection;
+    }
+
+    @Override
+    public void close() {
+        eventLoops.close();
+        cancellations.forEach(Runnable::run);
+    }
+}

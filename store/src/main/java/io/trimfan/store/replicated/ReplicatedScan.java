@@ -1,0 +1,85 @@
+package io.trimfan.store.replicated;
+
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.StoreScan;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.wire.Reply;
+import io.trimfan.store.wire.Request;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Scans the shards in turn. Each has a connection of its own, whose closing releases the node's snapshot. */
+final class ReplicatedScan implements StoreScan {
+    private final NodeConnector connector;
+    private final Deque<NodeConnection> connections = new ArrayDeque<>();
+    private final Set<GroupLayout> layouts = new LinkedHashSet<>();
+
+    /** Takes the snapshots of all shards. */
+    ReplicatedScan(NodeConnector connector, ConnectionPool pool, List<ShardClient> shards) {
+        this.connector = connector;
+        try {
+            shards.forEach(shard -> openShard(pool, shard));
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private void openShard(ConnectionPool pool, ShardClient shard) {
+        // After this read, the pool knows of a replica that has caught up.
+        awaitResult(shard.fetchRows(List.of(), true));
+        NodeConnection connection = awaitResult(connector.submitOperation(() -> connector.connect(Collections.min(
+                        pool.listReplicas(shard.getShard()), Comparator.comparingLong(NodeConnection::getAgeNanos))
+                .getAddress())));
+        connections.add(connection);
+        Reply.ScanPage page = awaitResult(connector.submitOperation(() -> {
+            if (!pool.isMember(connection) || connection.getStatus().shard() != shard.getShard()) {
+                connection.close("it no longer holds shard " + shard.getShard());
+            }
+            return connection.sendRequest(new Request.Scan());
+        }));
+        page.layouts().forEach(json -> layouts.add(GroupLayout.parse(json)));
+    }
+
+    @Override
+    public List<GroupLayout> readLayouts() {
+        return List.copyOf(layouts);
+    }
+
+    @Override
+    public List<EntityChange> readEntities() {
+        while (!connections.isEmpty()) {
+            NodeConnection connection = connections.element();
+            Reply.ScanPage page =
+                    awaitResult(connector.submitOperation(() -> connection.sendRequest(new Request.Scan())));
+            if (!page.entities().isEmpty()) {
+                return page.entities();
+            }
+            closeFirstConnection();
+        }
+        return List.of();
+    }
+
+    private void closeFirstConnection() {
+        NodeConnection connection = connections.remove();
+        var _ = connector.submitOperation(() -> {
+            connection.close("the scan is closed");
+            return completedFuture(true);
+        });
+    }
+
+    @Override
+    public void close() {
+        while (!connections.isEmpty()) {
+            closeFirstConnection();
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.trimfan.store.replicated;
+
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.backend.ChangeWriter;
+import io.trimfan.store.backend.LayoutCache;
+import io.trimfan.store.backend.RowChange;
+import io.trimfan.store.backend.StoreBackend.Commit;
+import io.trimfan.store.backend.WriteQueue;
+import io.trimfan.store.change.ChangeBatch;
+import io.trimfan.store.change.ChangeOutcome;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.wire.Reply;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Gives each shard a queue of its own, so that a stalled shard delays only the calls that write to it. */
+final class ReplicatedWriter implements ChangeWriter {
+    private static final int BATCH_BYTES = 1 << 20;
+
+    private final NodeConnector connector;
+    private final LayoutCache layouts;
+    private final List<WriteQueue> queues = new ArrayList<>();
+
+    ReplicatedWriter(NodeConnector connector, ConnectionPool pool, List<ShardClient> shards, LayoutCache layouts) {
+        this.connector = connector;
+        this.layouts = layouts;
+        for (ShardClient shard : shards) {
+            ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
+            Set<GroupLayout> storedLayouts = new HashSet<>();
+            queues.add(new WriteQueue(changes -> commitChanges(shard, writer, storedLayouts, changes)));
+        }
+    }
+
+    @Override
+    public synchronized CompletableFuture<Commit> submitChanges(List<RowChange> changes) {
+        Map<Integer, List<Integer>> indexesByShard = IntStream.range(0, changes.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> getKey(changes.get(index)).computeShard(queues.size())));
+        CompletableFuture<BitSet> existed = completedFuture(new BitSet());
+        for (int shard = 0; shard < queues.size(); shard++) {
+            List<Integer> indexes = indexesByShard.getOrDefault(shard, List.of());
+            // An empty call waits for all earlier ones, as in the other backends.
+            if (!indexes.isEmpty() || changes.isEmpty()) {
+                existed = existed.thenCombine(
+                        queues.get(shard)
+                                .submitChanges(
+                                        indexes.stream().map(changes::get).toList()),
+                        (all, commit) -> {
+                            commit.existed().stream().map(indexes::get).forEach(all::set);
+                            return all;
+                        });
+            }
+        }
+        return existed.thenApply(all -> new Commit(all, completedFuture(true)));
+    }
+
+    private Commit commitChanges(
+            ShardClient shard, ShardWriter writer, Set<GroupLayout> storedLayouts, List<RowChange> changes) {
+        List<GroupLayout> newLayouts = layouts.addLayouts(changes).stream()
+                .filter(layout -> !storedLayouts.contains(layout))
+                .toList();
+        List<ShardWriter.Batch> batches = splitChanges(
+                newLayouts, changes.stream().map(RowChange::toEntityChange).toList());
+        List<Reply.Committed> replies = awaitResult(connector.submitOperation(() -> writer.commitBatches(batches)));
+        storedLayouts.addAll(newLayouts);
+        shard.getOwnWrites()
+                .recordChanges(
+                        changes.stream().map(ReplicatedWriter::getKey).toList(),
+                        replies.stream().mapToLong(Reply.Committed::index).max().orElse(0));
+        List<ChangeOutcome> outcomes =
+                replies.stream().flatMap(reply -> reply.outcomes().stream()).toList();
+        BitSet existed = new BitSet();
+        for (int index = 0; index < outcomes.size(); index++) {
+            existed.set(index, outcomes.get(index) == ChangeOutcome.APPLIED_TO_EXISTING);
+        }
+        return new Commit(existed, completedFuture(true));
+    }
+
+    /** The first batch carries the layouts, since a shard applies the batches in order. */
+    private static List<ShardWriter.Batch> splitChanges(List<GroupLayout> newLayouts, List<EntityChange> changes) {
+        List<ShardWriter.Batch> batches = new ArrayList<>();
+        int byteCount = 0;
+        for (EntityChange change : changes) {
+            int size = ChangeBatch.getEncodedSize(change);
+            if (batches.isEmpty() || byteCount + size > BATCH_BYTES) {
+                batches.add(new ShardWriter.Batch(
+                        batches.isEmpty()
+                                ? newLayouts.stream().map(GroupLayout::toJson).toList()
+                                : List.of(),
+                        new ArrayList<>()));
+                byteCount = 0;
+            }
+            batches.getLast().changes().add(change);
+            byteCount += size;
+        }
+        return batches;
+    }
+
+    private static EntityKey getKey(RowChange change) {
+        return new EntityKey(change.scope(), change.id());
+    }
+
+    @Override
+    public void close() {
+        queues.forEach(WriteQueue::close);
+    }
+}

@@ -1,0 +1,53 @@
+package io.trimfan.store.replicated;
+
+import io.trimfan.core.hedge.HedgePolicy;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.backend.StoreBackend;
+import io.trimfan.store.wire.Reply;
+import io.trimfan.store.wire.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads one shard, and remembers which of its changes this process knows of. Thread-safe. */
+final class ShardClient {
+    private final int shard;
+    private final NodeConnector connector;
+    private final ConnectionPool pool;
+    private final HedgePolicy hedgePolicy = new HedgePolicy();
+    private final ChangeIndexes ownWrites = new ChangeIndexes();
+    private final ChangeIndexes reportedChanges = new ChangeIndexes();
+
+    ShardClient(int shard, NodeConnector connector, ConnectionPool pool) {
+        this.shard = shard;
+        this.connector = connector;
+        this.pool = pool;
+    }
+
+    int getShard() {
+        return shard;
+    }
+
+    /** Returns the changes that a fetch must include. */
+    ChangeIndexes getOwnWrites() {
+        return ownWrites;
+    }
+
+    /** Returns the changes that the feed will not report again. A fetch that lacks one says so, and does not wait for it. */
+    ChangeIndexes getReportedChanges() {
+        return reportedChanges;
+    }
+
+    <R extends Reply> CompletableFuture<R> submitRead(Request<R> request) {
+        return connector.submitOperation(
+                () -> new HedgedRead<>(pool, shard, hedgePolicy, connector.getScheduler(), request).start());
+    }
+
+    CompletableFuture<StoreBackend.EncodedRows> fetchRows(List<EntityKey> keys, boolean linearizable) {
+        return submitRead(new Request.Fetch(
+                        Math.max(ownWrites.getMaxIndex(keys), reportedChanges.getMaxIndex(keys)), linearizable, keys))
+                .thenApply(reply -> new StoreBackend.EncodedRows(
+                        reply.rows(),
+                        linearizable ? 0 : reply.ageNanos(),
+                        reportedChanges.findChangedAfter(keys, reply.index())));
+    }
+}

@@ -1,0 +1,79 @@
+package io.trimfan.store.replicated;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.feed.ChangeListener;
+import io.trimfan.store.wire.Reply;
+import io.trimfan.store.wire.Request;
+import io.trimfan.transport.Scheduler;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the changes of one shard. Each poll names a log index, which means the same on every replica, so the feed has no
+ * state on any node and a failover leaves no gap. Only the event loop may use it.
+ */
+final class ShardFeed {
+    private static final Logger logger = LoggerFactory.getLogger(ShardFeed.class);
+
+    /** Replicas renew their proofs this often. */
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    private final ShardClient shard;
+    private final ChangeListener listener;
+    private final BiConsumer<Long, Long> proofListener;
+    private final Scheduler scheduler;
+    private long lastIndex = Request.ReadChanges.NO_INDEX;
+
+    /** The feed has reported, or will report, every change that was committed after this time. */
+    private long startNanos;
+
+    ShardFeed(ShardClient shard, ChangeListener listener, BiConsumer<Long, Long> proofListener, Scheduler scheduler) {
+        this.proofListener = proofListener;
+        this.shard = shard;
+        this.listener = listener;
+        this.scheduler = scheduler;
+    }
+
+    void pollChanges() {
+        long sentNanos = scheduler.getNanoTime();
+        var _ = shard.submitRead(new Request.ReadChanges(lastIndex))
+                .thenApply(changes -> {
+                    reportChanges(changes, sentNanos);
+                    return changes.complete();
+                })
+                .whenComplete((complete, failure) -> {
+                    scheduler.schedule(failure != null || complete ? POLL_INTERVAL_NANOS : 0, this::pollChanges);
+                    if (failure != null) {
+                        logger.warn("Cannot read the feature store's changes: {}", StoreFutures.describeCause(failure));
+                    }
+                });
+    }
+
+    private void reportChanges(Reply.Changes changes, long sentNanos) {
+        if (changes.truncated()) {
+            shard.getReportedChanges().recordUnknownChanges(changes.index());
+            startNanos = scheduler.getNanoTime();
+        }
+        shard.getReportedChanges().recordChanges(changes.keys(), changes.index());
+        for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
+            long[] ids = changes.keys().stream()
+                    .filter(key -> key.scope() == scope)
+                    .mapToLong(EntityKey::id)
+                    .toArray();
+            if (ids.length > 0) {
+                listener.onChanges(scope, ids);
+            }
+        }
+        lastIndex = changes.index();
+        long provenNanos = sentNanos - changes.ageNanos();
+        if (changes.complete() && provenNanos - startNanos >= 0) {
+            proofListener.accept(startNanos, provenNanos);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.trimfan.store.replicated;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.change.ChangeBatch;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.wire.Reply;
+import io.trimfan.store.wire.Request;
+import io.trimfan.transport.Scheduler;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits batches to one shard in order, through any replica. When a replica fails or makes no progress, the unanswered batches
+ * go to another, and the shard recognizes those that it has applied by their sequence. Only the event loop may use it.
+ */
+final class ShardWriter {
+    private static final int MAX_IN_FLIGHT_COUNT = 16;
+    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(75);
+    private static final long ATTEMPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
+    private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+    private final UUID writerId = UUID.randomUUID();
+    private final int shard;
+    private final ConnectionPool pool;
+    private final Scheduler scheduler;
+    private long nextSequence;
+    private @Nullable NodeConnection failedReplica;
+
+    ShardWriter(int shard, ConnectionPool pool, Scheduler scheduler) {
+        this.shard = shard;
+        this.pool = pool;
+        this.scheduler = scheduler;
+    }
+
+    /** The contents of a {@link ChangeBatch}. */
+    record Batch(List<byte[]> layouts, List<EntityChange> changes) {}
+
+    /** Returns the reply to each batch. The previous call must have completed. */
+    CompletableFuture<List<Reply.Committed>> commitBatches(List<Batch> batches) {
+        Transfer transfer = new Transfer(batches, nextSequence);
+        nextSequence += batches.size();
+        transfer.startAttempt();
+        return transfer.result;
+    }
+
+    /** Prefers the leader, which saves a hop. */
+    private @Nullable NodeConnection selectReplica() {
+        List<NodeConnection> replicas = pool.listReplicas(shard);
+        Collections.shuffle(replicas);
+        long nowNanos = scheduler.getNanoTime();
+        return replicas.stream()
+                .min(Comparator.comparing((NodeConnection replica) ->
+                                replica.getDetector().getSilenceNanos(nowNanos) >= ATTEMPT_TIMEOUT_NANOS)
+                        .thenComparing(replica -> replica.equals(failedReplica))
+                        .thenComparing(replica -> replica.getStatus().role() != NodeStatus.RaftRole.LEADER)
+                        .thenComparing(replica -> !replica.getStatus().writable()))
+                .orElse(null);
+    }
+
+    /** The progress of one {@link #commitBatches} call. */
+    private final class Transfer {
+        private final List<Batch> batches;
+        private final long firstSequence;
+        private final SortedMap<Integer, Reply.Committed> replies = new TreeMap<>();
+        private final CompletableFuture<List<Reply.Committed>> result = new CompletableFuture<>();
+        private int firstPendingIndex;
+        private int nextIndex;
+        private long progressNanos = scheduler.getNanoTime();
+        private @Nullable NodeConnection replica;
+        private @Nullable Throwable lastFailure;
+        private Scheduler.@Nullable ScheduledTask timer;
+
+        Transfer(List<Batch> batches, long firstSequence) {
+            this.batches = batches;
+            this.firstSequence = firstSequence;
+        }
+
+        void startAttempt() {
+            if (scheduler.getNanoTime() - progressNanos >= TIMEOUT_NANOS) {
+                result.completeExceptionally(pool.createTimeoutFailure(shard, "write", lastFailure));
+                return;
+            }
+            failedReplica = replica == null ? failedReplica : replica;
+            replica = selectReplica();
+            nextIndex = firstPendingIndex;
+            sendBatches();
+        }
+
+        /** Fills the window of the current attempt, if there is one, and sets the time of the next. */
+        private void sendBatches() {
+            if (timer != null) {
+                timer.cancel();
+            }
+            if (firstPendingIndex == batches.size()) {
+                result.complete(List.copyOf(replies.values()));
+            }
+            if (!result.isDone()) {
+                timer = scheduler.schedule(
+                        replica == null ? RETRY_DELAY_NANOS : ATTEMPT_TIMEOUT_NANOS, this::startAttempt);
+            }
+            while (!result.isDone()
+                    && replica != null
+                    && nextIndex < Math.min(batches.size(), firstPendingIndex + MAX_IN_FLIGHT_COUNT)) {
+                sendBatch(replica, nextIndex++);
+            }
+        }
+
+        private void sendBatch(NodeConnection target, int index) {
+            Batch batch = batches.get(index);
+            byte[] bytes = new ChangeBatch(
+                            writerId,
+                            firstSequence + index,
+                            firstSequence + firstPendingIndex,
+                            batch.layouts(),
+                            batch.changes())
+                    .encode();
+            var _ = target.sendRequest(new Request.Write(bytes)).whenComplete((reply, failure) -> {
+                if (failure == null) {
+                    acceptReply(index, reply);
+                } else if (target.equals(replica)) {
+                    acceptFailure(StoreFutures.translateFailure(failure));
+                }
+            });
+        }
+
+        private void acceptReply(int index, Reply.Committed reply) {
+            replies.putIfAbsent(index, reply);
+            while (replies.containsKey(firstPendingIndex)) {
+                firstPendingIndex++;
+                progressNanos = scheduler.getNanoTime();
+            }
+            nextIndex = Math.max(nextIndex, firstPendingIndex);
+            sendBatches();
+        }
+
+        private void acceptFailure(TrimfanException failure) {
+            if (failure.getCode() != Code.UNAVAILABLE && failure.getCode() != Code.RESOURCE_EXHAUSTED) {
+                result.completeExceptionally(failure);
+            }
+            lastFailure = failure;
+            failedReplica = replica;
+            replica = null;
+            sendBatches();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.trimfan.store.wire;
+
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.change.ChangeOutcome;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.member.NodeStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's answer to a {@link Request}. */
+@SuppressWarnings("ArrayRecordComponent") // Messages are never compared or modified.
+public sealed interface Reply extends StoreMessage {
+    /** Returns how long before this reply its content last had every committed change. */
+    default long ageNanos() {
+        return 0;
+    }
+
+    record Failure(Code code, String message) implements Reply {}
+
+    record Status(NodeStatus status) implements Reply {}
+
+    /** Encoded rows as of {@code index} or later, with null for an entity that has none. */
+    record Rows(long index, long ageNanos, byte[] @Nullable [] rows) implements Reply {}
+
+    /**
+     * The entities that changed up to {@code index}.
+     *
+     * @param truncated whether changes are missing, because the history does not reach back to the requested index
+     * @param complete whether the replica has no later changes. Otherwise {@code ageNanos} is 0 and proves nothing.
+     */
+    record Changes(long index, long ageNanos, boolean truncated, boolean complete, List<EntityKey> keys)
+            implements Reply {}
+
+    /** {@code json} is null if the shard lacks the layout. */
+    record Layout(byte @Nullable [] json) implements Reply {}
+
+    record Sample(List<EntityKey> keys) implements Reply {}
+
+    /** A majority of the voters has the batch on disk, at or before {@code index}. */
+    record Committed(long index, List<ChangeOutcome> outcomes) implements Reply {}
+
+    /** The JSON of layouts, and entities as imports. */
+    record ScanPage(List<byte[]> layouts, List<EntityChange> entities) implements Reply {}
+}
