@@ -24,6 +24,7 @@ import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.admission.RootMemory;
+import io.trimfan.root.api.call.ApiLimits;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.io.BufferedReader;
@@ -45,6 +46,7 @@ class ScoreApiTest extends AbstractApiTest {
             FakeScoringService.CATALOG.getUnionSignature().getId();
 
     private static final ScoreRequest LARGE_REQUEST = ScoreRequest.newBuilder()
+            .setUserId(1)
             .addAllCandidateIds(Collections.nCopies(5_000, 1L))
             .build();
 
@@ -123,6 +125,7 @@ class ScoreApiTest extends AbstractApiTest {
     @Test
     void oversizedRequestsAreRefusedAndConnectionsStayUsable() {
         ScoreRequest largest = ScoreRequest.newBuilder()
+                .setUserId(1)
                 .addAllCandidateIds(Collections.nCopies(ApiLimits.MAX_ENTITY_COUNT, 1L))
                 .build();
         ScoreRequest tooLong = REQUEST.toBuilder()
