@@ -2,6 +2,7 @@ package io.trimfan.cli;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterFile;
+import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,11 @@ public final class ClusterOption {
                     "no cluster is selected: pass --cluster FILE or set TRIMFAN_CLUSTER");
         }
         return ClusterFile.read(file);
+    }
+
+    /** Returns no credentials if no cluster is selected. */
+    public Credentials loadCredentials() {
+        return file == null ? Credentials.NONE : readClusterFile().loadCredentials();
     }
 
     public RegistryClient connectRegistry() {

@@ -5,6 +5,7 @@ import static io.trimfan.core.catalog.Scope.USER;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -37,6 +38,10 @@ public abstract class FeatureStoreContract {
 
     /** Returns the URI of an empty store. */
     protected abstract String createStore() throws Exception;
+
+    protected boolean hasServersInProcess() {
+        return false;
+    }
 
     @BeforeEach
     void openStore() throws Exception {
@@ -134,6 +139,7 @@ public abstract class FeatureStoreContract {
 
     @Test
     void layoutLoadsWhileCommonPoolIsBlocked() {
+        assumeFalse(hasServersInProcess(), "Ratis needs the common pool");
         writeRow(1, createGroup("first", 1));
         Semaphore blocker = new Semaphore(0);
         int threadCount = ForkJoinPool.getCommonPoolParallelism();

@@ -27,7 +27,7 @@ final class StoreOptions {
 
     FeatureStore openStore() {
         return FeatureStore.open(
-                storeUri != null ? storeUri : cluster.readClusterFile().featureStore());
+                storeUri != null ? storeUri : cluster.readClusterFile().featureStore(), cluster.loadCredentials());
     }
 
     Catalog fetchCatalog() {

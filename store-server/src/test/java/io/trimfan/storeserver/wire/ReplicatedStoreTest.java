@@ -1,0 +1,77 @@
+package io.trimfan.storeserver.wire;
+
+import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.row.Row;
+import io.trimfan.store.FeatureStoreContract;
+import io.trimfan.store.StoreScan;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.storeserver.TestStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The contract of every store, on two shards of real nodes. */
+class ReplicatedStoreTest extends FeatureStoreContract {
+    @TempDir
+    Path directory;
+
+    private TestStore nodes;
+
+    @Override
+    protected String createStore() throws IOException {
+        nodes = new TestStore(directory, 6);
+        nodes.startAll();
+        return nodes.getUri();
+    }
+
+    @Override
+    protected boolean hasServersInProcess() {
+        return true;
+    }
+
+    @AfterEach
+    void stopNodes() {
+        nodes.close();
+    }
+
+    @Test
+    void scanIsASnapshotThatAnImportRestoresWithItsRevisions() {
+        long[] ids = LongStream.range(0, 3000).toArray();
+        long[] revisions = awaitResult(
+                store.writeRows(CANDIDATE, createWrites(0, ids.length, createGroup("tags", new long[200]))));
+
+        try (StoreScan scan = store.openScan()) {
+            assertThat(awaitResult(store.deleteEntities(CANDIDATE, ids))).isEqualTo(ids.length);
+            for (List<EntityChange> page = scan.readEntities(); !page.isEmpty(); page = scan.readEntities()) {
+                awaitResult(store.importEntities(scan.readLayouts(), page));
+            }
+        }
+
+        assertThat(Arrays.stream(awaitResult(store.fetchRows(CANDIDATE, ids)))
+                        .mapToLong(Row::getRevision)
+                        .toArray())
+                .isEqualTo(revisions);
+    }
+
+    @Test
+    void readsAndWritesContinueWhileEachVoterIsDown() throws IOException {
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            nodes.stopNodes(nodeId, nodeId + 3);
+
+            long revision =
+                    awaitResult(store.writeRows(CANDIDATE, createWrites(0, 100, createGroup("tags", nodeId))))[0];
+
+            assertThat(fetchRow(store, 0).getRevision()).isEqualTo(revision);
+            nodes.startNodes(nodeId, nodeId + 3);
+            nodes.awaitWritable(nodeId, nodeId + 3);
+        }
+    }
+}
