@@ -16,6 +16,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.lettuce</groupId>
       <artifactId>lettuce-core</artifactId>
     </dependency>
@@ -67,6 +72,16 @@
                 <trimfan.test.server>valkey-server</trimfan.test.server>
               </systemPropertyVariables>
             </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- The store server's tests reuse FeatureStoreContract. -->
+            <goals><goal>test-jar</goal></goals>
+            <configuration><skip>false</skip></configuration>
           </execution>
         </executions>
       </plugin>
