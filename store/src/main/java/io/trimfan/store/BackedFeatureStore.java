@@ -21,11 +21,13 @@ import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreBackend.Commit;
 import io.trimfan.store.backend.StoreBackend.EncodedFetch;
 import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -123,29 +125,22 @@ final class BackedFeatureStore implements FeatureStore {
     }
 
     @Override
-    public PendingWrite submitRows(Scope scope, List<EntityWrite> writes) {
-        int rowCount = writes.size();
-        long firstRevision = random.nextLong(1, Long.MAX_VALUE - rowCount);
+    public PendingWrite submitRows(Scope scope, List<? extends EntityEvent> events) {
+        long firstRevision = random.nextLong(1, Long.MAX_VALUE - events.size());
         CompletableFuture<Commit> applied = submitChanges(
-                scope,
-                rowCount,
-                index -> RowChange.ofWrite(
-                        scope,
-                        writes.get(index).id(),
-                        firstRevision + index,
-                        writes.get(index).groups()));
-        return new PendingWrite(
-                firstRevision,
-                applied,
-                awaitSync(applied)
-                        .thenApply(_ -> LongStream.range(firstRevision, firstRevision + rowCount)
-                                .toArray()));
+                scope, events.size(), index -> events.get(index).toRowChange(scope, firstRevision + index));
+        return new PendingWrite(firstRevision, applied, awaitSync(applied).thenApply(Commit::outcomes));
     }
 
     @Override
     public CompletableFuture<Integer> deleteEntities(Scope scope, long[] ids) {
-        return awaitSync(submitChanges(scope, ids.length, index -> RowChange.ofDeletion(scope, ids[index])))
-                .thenApply(commit -> commit.existed().cardinality());
+        return submitRows(
+                        scope,
+                        LongStream.of(ids)
+                                .mapToObj(id -> new EntityDeletion(id, EntityEvent.NO_EVENT_TIME))
+                                .toList())
+                .outcomes()
+                .thenApply(outcomes -> Collections.frequency(outcomes, ChangeOutcome.APPLIED_TO_EXISTING));
     }
 
     private CompletableFuture<Commit> submitChanges(

@@ -41,6 +41,12 @@ public final class BulkWriter {
      */
     @CanIgnoreReturnValue
     public CompletableFuture<long[]> writeRows(List<EntityWrite> writes) {
+        return submitRows(writes).acknowledged();
+    }
+
+    /** Like {@link #writeRows}, for any events. Skipped ones count as acknowledged. */
+    @CanIgnoreReturnValue
+    public PendingWrite submitRows(List<? extends EntityEvent> writes) {
         throwIfFailed();
         long byteCount = writes.stream()
                 .mapToLong(write -> write.getByteCount() + RowChange.OVERHEAD_BYTES)
@@ -51,14 +57,15 @@ public final class BulkWriter {
         submittedRowCount.addAndGet(writes.size());
         PendingWrite write = store.submitRows(scope, writes);
         var _ = write.applied().whenComplete((_, _) -> bytePermits.release(permitCount));
-        return write.acknowledged().whenComplete((revisions, failure) -> {
+        var counted = write.outcomes().whenComplete((outcomes, failure) -> {
             if (failure == null) {
-                acknowledgedRowCount.addAndGet(revisions.length);
+                acknowledgedRowCount.addAndGet(outcomes.size());
             } else {
                 firstFailure.compareAndSet(null, failure);
             }
             batchPermits.release();
         });
+        return new PendingWrite(write.firstRevision(), write.applied(), counted);
     }
 
     /** Blocks until every submitted batch is acknowledged or has failed, and then throws the first failure. */

@@ -1,7 +1,7 @@
 package io.trimfan.store;
 
-import io.trimfan.store.backend.RowChange;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.change.EntityChange;
 import java.util.List;
 

@@ -1,15 +1,16 @@
 package io.trimfan.store;
 
-import java.util.Map;
-import io.trimfan.store.backend.RowChange;
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
 import io.trimfan.core.catalog.Scope;
-import java.util.ArrayList;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.change.FeatureAssignment;
+import java.util.ArrayList;
 import java.util.List;
-import static io.trimfan.core.TrimfanException.invalidArgument;
+import java.util.Map;
 
 /** New values for some features of one entity, by name. It is skipped unless the entity has all of their groups. */
 public record EntityUpdate(long id, Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup, long eventTimeMillis)
@@ -17,9 +18,6 @@ public record EntityUpdate(long id, Map<GroupLayout, Map<String, FeatureValue>> 
     private static final int VALUE_HEADER_BYTES = 16;
 
     public EntityUpdate {
-        if (valuesByGroup.values().stream().allMatch(Map::isEmpty)) {
-            throw invalidArgument("the update of id=%d names no feature", id);
-        }
         EntityWrite.checkSize(id, countBytes(valuesByGroup));
     }
 
@@ -34,17 +32,23 @@ public record EntityUpdate(long id, Map<GroupLayout, Map<String, FeatureValue>> 
         valuesByGroup.forEach((layout, values) -> values.forEach((name, value) -> {
             int featureIndex = layout.indexOf(name);
             if (featureIndex < 0) {
-                throw invalidArgument("group '%s' has no feature '%s'", layout.getGroup().name(), name);
+                throw invalidArgument(
+                        "group '%s' has no feature '%s'", layout.getGroup().name(), name);
             }
             assignments.add(new FeatureAssignment(layout, featureIndex, value));
         }));
-        return new RowChange(EntityChange.ofUpdate(scope, id, revision, assignments, eventTimeMillis), List.copyOf(valuesByGroup.keySet()));
+        return new RowChange(
+                EntityChange.ofUpdate(scope, id, revision, assignments, eventTimeMillis),
+                List.copyOf(valuesByGroup.keySet()));
     }
 
     private static long countBytes(Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup) {
         return valuesByGroup.values().stream()
                 .flatMap(values -> values.values().stream())
-                .mapToLong(value -> VALUE_HEADER_BYTES + (value.isNull() ? 0 : (long) value.getLength() * value.getType().getByteWidth()))
+                .mapToLong(value -> VALUE_HEADER_BYTES
+                        + (value.isNull()
+                                ? 0
+                                : (long) value.getLength() * value.getType().getByteWidth()))
                 .sum();
     }
 }

@@ -1,19 +1,20 @@
 package io.trimfan.store;
 
-import java.util.Map;
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.google.common.collect.Lists;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.TrimfanException;
-import java.util.List;
-import java.time.Duration;
-import io.trimfan.store.change.EntityChange;
-import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.row.PackedGroup;
-import io.trimfan.core.TrimfanException.Code;
-import com.google.common.collect.Lists;
+import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.backend.RowChange;
+import io.trimfan.store.change.EntityChange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import static io.trimfan.core.TrimfanException.invalidArgument;
 
 /**
  * New values for whole groups of one entity.
@@ -35,7 +36,8 @@ public record EntityWrite(long id, List<PackedGroup> groups, long eventTimeMilli
         checkSize(id, countBytes(groups));
         for (long ttlSeconds : ttlSecondsByGroup.values()) {
             if (ttlSeconds < 0 || ttlSeconds > MAX_TTL_SECONDS) {
-                throw invalidArgument("the write of id=%d has ttl_s=%d, expected 0 to %d", id, ttlSeconds, MAX_TTL_SECONDS);
+                throw invalidArgument(
+                        "the write of id=%d has ttl_s=%d, expected 0 to %d", id, ttlSeconds, MAX_TTL_SECONDS);
             }
         }
         groups = List.copyOf(groups);
@@ -60,7 +62,8 @@ public record EntityWrite(long id, List<PackedGroup> groups, long eventTimeMilli
             return new RowChange(EntityChange.ofWrite(scope, id, row), layouts);
         }
         long[] ttlMillis = layouts.stream()
-                .mapToLong(layout -> ttlSecondsByGroup.getOrDefault(layout.getGroup().name(), 0L))
+                .mapToLong(layout ->
+                        ttlSecondsByGroup.getOrDefault(layout.getGroup().name(), 0L))
                 .map(TimeUnit.SECONDS::toMillis)
                 .toArray();
         return new RowChange(EntityChange.ofWrite(scope, id, row, eventTimeMillis, ttlMillis), layouts);
@@ -68,7 +71,8 @@ public record EntityWrite(long id, List<PackedGroup> groups, long eventTimeMilli
 
     static void checkSize(long id, long byteCount) {
         if (byteCount > MAX_BYTES) {
-            throw new TrimfanException(Code.TOO_LARGE, "the write of id=%d has %d bytes, the limit is %d", id, byteCount, MAX_BYTES);
+            throw new TrimfanException(
+                    Code.TOO_LARGE, "the write of id=%d has %d bytes, the limit is %d", id, byteCount, MAX_BYTES);
         }
     }
 

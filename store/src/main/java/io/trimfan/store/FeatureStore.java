@@ -56,8 +56,8 @@ public interface FeatureStore extends AutoCloseable {
     /** Like {@link #fetchRows}, for a caller that can use some of the rows, or older ones, while a shard is stalled. */
     RowFetch startFetch(Scope scope, long[] ids);
 
-    /** Replaces the given groups of each entity, keeps its other groups, and gives it a new revision. */
-    PendingWrite submitRows(Scope scope, List<EntityWrite> writes);
+    /** Applies {@code events} in order. Each one that changes a row gives it a new revision. */
+    PendingWrite submitRows(Scope scope, List<? extends EntityEvent> events);
 
     /** Like {@link #submitRows}; returns the new revisions once the store has acknowledged them as durable. */
     default CompletableFuture<long[]> writeRows(Scope scope, List<EntityWrite> writes) {

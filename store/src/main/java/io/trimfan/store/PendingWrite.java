@@ -1,6 +1,9 @@
 package io.trimfan.store;
 
+import io.trimfan.store.change.ChangeOutcome;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * The two stages of a write.
@@ -8,9 +11,16 @@ import java.util.concurrent.CompletableFuture;
  * @param firstRevision the revision of the first entity. Revisions are positive, and those of different writes are
  *     unordered: compare them for equality only.
  * @param applied completes when readers can see the rows; a crash of the store may still lose them
- * @param acknowledged completes when the rows are durable, with the revision of each entity
+ * @param outcomes completes when the rows are durable, with what each change did
  */
-public record PendingWrite(long firstRevision, CompletableFuture<?> applied, CompletableFuture<long[]> acknowledged) {
+public record PendingWrite(
+        long firstRevision, CompletableFuture<?> applied, CompletableFuture<List<ChangeOutcome>> outcomes) {
+    /** Completes when the rows are durable, with the {@linkplain #getRevision revision} of each entity. */
+    public CompletableFuture<long[]> acknowledged() {
+        return outcomes.thenApply(all ->
+                LongStream.range(firstRevision, firstRevision + all.size()).toArray());
+    }
+
     /** Returns the revision that the entity at {@code index} gets if it is written, even by a call that fails. */
     public long getRevision(int index) {
         return firstRevision + index;

@@ -5,6 +5,13 @@ import picocli.CommandLine.Command;
 /** {@code trimfan features}. */
 @Command(
         name = "features",
-        description = "Load, print and delete rows of the feature store.",
-        subcommands = {LoadCommand.class, GetCommand.class, DeleteCommand.class})
+        description = "Load, print, delete, back up and copy rows of the feature store.",
+        subcommands = {
+            LoadCommand.class,
+            GetCommand.class,
+            DeleteCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            CopyCommand.class
+        })
 public final class FeaturesCommand {}

@@ -1,7 +1,5 @@
 package io.trimfan.storeserver.state;
 
-import java.util.Arrays;
-
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.GroupLayout;
@@ -14,6 +12,7 @@ import io.trimfan.store.change.StoredEntity;
 import io.trimfan.storeserver.ShardReplica.ChangedEntity;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +41,7 @@ final class EntryApplier {
         this.database = database;
         this.maxHistoryEntityCount = maxHistoryEntityCount;
         this.changeCounter = changeCounter;
-expiryIndex = new ExpiryIndex(database);
+        expiryIndex = new ExpiryIndex(database);
         state = AppliedState.decode(database.readValue(Keys.APPLIED_STATE));
         storedLayouts.putAll(parseLayouts(ShardReader.readLayouts(database)));
     }
@@ -61,7 +60,12 @@ expiryIndex = new ExpiryIndex(database);
                     transaction,
                     batch,
                     entry.commitTimeMillis(),
-                    () -> applyBatch(transaction.beginNested(), position.getIndex(), entry.commitTimeMillis(), batch, changedEntities)));
+                    () -> applyBatch(
+                            transaction.beginNested(),
+                            position.getIndex(),
+                            entry.commitTimeMillis(),
+                            batch,
+                            changedEntities)));
         }
         if (entry.batches().isEmpty()) {
             WriterSessions.expireSession(database, transaction, entry.commitTimeMillis());
@@ -76,7 +80,11 @@ expiryIndex = new ExpiryIndex(database);
 
     /** Applies all of {@code batch}, or none of it if a change is invalid. */
     private byte[] applyBatch(
-            Transaction transaction, long index, long commitMillis, ChangeBatch batch, List<ChangedEntity> changedEntities) {
+            Transaction transaction,
+            long index,
+            long commitMillis,
+            ChangeBatch batch,
+            List<ChangedEntity> changedEntities) {
         List<ChangedEntity> batchEntities = new ArrayList<>();
         List<ChangeOutcome> outcomes = new ArrayList<>();
         try {
@@ -121,7 +129,13 @@ expiryIndex = new ExpiryIndex(database);
     }
 
     /** Adds the entity to {@code changedEntities} if its row changes. */
-    private ChangeOutcome applyChange(Transaction transaction, ChangeRule rule, EntityChange change, long index, long commitMillis, List<ChangedEntity> changedEntities) {
+    private ChangeOutcome applyChange(
+            Transaction transaction,
+            ChangeRule rule,
+            EntityChange change,
+            long index,
+            long commitMillis,
+            List<ChangedEntity> changedEntities) {
         byte[] key = Keys.ofEntity(change.scope(), change.id());
         StoredEntity previous = StoredEntity.decode(transaction.readValue(key));
         ChangeRule.Result result = rule.applyChange(previous, change, commitMillis);
@@ -129,7 +143,8 @@ expiryIndex = new ExpiryIndex(database);
         transaction.writeValue(key, entity.encode());
         expiryIndex.recordChange(transaction, change, previous, entity);
         if (!Arrays.equals(previous.row(), entity.row())) {
-            changedEntities.add(new ChangedEntity(index, change.scope(), change.id(), entity.hasRow() ? RowFormat.readRevision(entity.row()) : 0));
+            changedEntities.add(new ChangedEntity(
+                    index, change.scope(), change.id(), entity.hasRow() ? RowFormat.readRevision(entity.row()) : 0));
         }
         return result.outcome();
     }

@@ -1,11 +1,11 @@
 package io.trimfan.storeserver.state;
 
-import java.nio.ByteBuffer;
 import io.trimfan.core.catalog.Scope;
-import java.util.ArrayList;
 import io.trimfan.store.change.EntityChange;
-import java.util.List;
 import io.trimfan.store.change.StoredEntity;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The entities that have a group or a tombstone that will expire, in order of that time. One thread uses it. */
 final class ExpiryIndex {
@@ -41,7 +41,8 @@ final class ExpiryIndex {
         if (earliestMillis > timeMillis) {
             return expiries;
         }
-        try (Database.Cursor cursor = database.openCursor(Keys.EXPIRY_PREFIX, Keys.ofExpiry(earliestMillis, Scope.USER, 0))) {
+        try (Database.Cursor cursor =
+                database.openCursor(Keys.EXPIRY_PREFIX, Keys.ofExpiry(earliestMillis, Scope.USER, 0))) {
             for (var entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
                 ByteBuffer key = ByteBuffer.wrap(entry.key()).position(Keys.EXPIRY_PREFIX.length);
                 earliestMillis = key.getLong();

@@ -41,7 +41,12 @@ final class Keys {
 
     /** A negative time would sort last, so it counts as 0. */
     static byte[] ofExpiry(long timeMillis, Scope scope, long id) {
-        return ByteBuffer.allocate(18).put(EXPIRY_PREFIX).putLong(Math.max(0, timeMillis)).put(encodeScope(scope)).putLong(id).array();
+        return ByteBuffer.allocate(18)
+                .put(EXPIRY_PREFIX)
+                .putLong(Math.max(0, timeMillis))
+                .put(encodeScope(scope))
+                .putLong(id)
+                .array();
     }
 
     static byte[] ofHistory(long index) {

@@ -1,14 +1,14 @@
 package io.trimfan.store.backend;
 
-import org.slf4j.LoggerFactory;
-import java.util.List;
-import org.slf4j.Logger;
-import java.time.Duration;
-import io.trimfan.store.change.EntityChange;
-import java.util.concurrent.ExecutionException;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.store.change.EntityChange;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes a writer also remove what has expired, for a store that has no process of its own to do so. Every client sweeps,
@@ -51,7 +51,9 @@ public final class ExpirySweeper implements ChangeWriter {
 
     private void applyDueExpiries() throws InterruptedException, ExecutionException {
         for (int count = BATCH_SIZE; count == BATCH_SIZE; ) {
-            List<RowChange> expiries = expiryFinder.apply(BATCH_SIZE).get().stream().map(expiry -> new RowChange(expiry, List.of())).toList();
+            List<RowChange> expiries = expiryFinder.apply(BATCH_SIZE).get().stream()
+                    .map(expiry -> new RowChange(expiry, List.of()))
+                    .toList();
             count = expiries.size();
             if (count > 0) {
                 writer.submitChanges(expiries).get();

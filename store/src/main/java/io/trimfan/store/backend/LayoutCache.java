@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.row.PackedGroup;
+import io.trimfan.store.change.ChangeRule;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -32,9 +32,7 @@ public final class LayoutCache {
     public Collection<GroupLayout> addLayouts(List<RowChange> changes) {
         Map<Long, GroupLayout> usedLayouts = new HashMap<>();
         for (RowChange change : changes) {
-            for (PackedGroup group : change.groups()) {
-                usedLayouts.putIfAbsent(group.layout().getId(), group.layout());
-            }
+            change.layouts().forEach(layout -> usedLayouts.putIfAbsent(layout.getId(), layout));
         }
         usedLayouts.forEach((layoutId, layout) -> layoutsById.put(layoutId, completedFuture(layout)));
         return usedLayouts.values();
@@ -55,6 +53,11 @@ public final class LayoutCache {
                 layoutId,
                 _ -> backend.fetchLayout(layoutId)
                         .thenApplyAsync(json -> parseLayout(layoutId, json), Thread::startVirtualThread));
+    }
+
+    /** Returns a rule that blocks while it loads a layout. */
+    public ChangeRule createRule() {
+        return new ChangeRule(layoutId -> StoreFutures.awaitResult(loadLayout(layoutId)));
     }
 
     private static GroupLayout parseLayout(long layoutId, Optional<byte[]> json) {

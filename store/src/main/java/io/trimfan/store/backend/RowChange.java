@@ -2,68 +2,47 @@ package io.trimfan.store.backend;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.row.PackedGroup;
-import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.change.ChangeBatch;
 import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.change.StoredEntity;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The write or deletion of one entity.
- *
- * @param groups the groups to replace; empty for a deletion
- * @param encodedRow the row to store if the entity has no other group; empty for a deletion
- * @param importedMetadata null unless the change imports a whole entity
- */
-@SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would double the cost of a bulk load.
-public record RowChange(
-        Scope scope,
-        long id,
-        long revision,
-        List<PackedGroup> groups,
-        byte[] encodedRow,
-        byte @Nullable [] importedMetadata) {
+/** A change, and the layouts that the store must have before it. */
+public record RowChange(EntityChange change, List<GroupLayout> layouts) {
     /** The approximate heap size of a queued change apart from its values. */
     public static final long OVERHEAD_BYTES = 256;
 
-    public static RowChange ofWrite(Scope scope, long id, long revision, List<PackedGroup> groups) {
-        for (PackedGroup group : groups) {
-            if (group.layout().getGroup().scope() != scope) {
+    public RowChange {
+        for (GroupLayout layout : layouts) {
+            FeatureGroup group = layout.getGroup();
+            if (group.scope() != change.scope()) {
                 throw invalidArgument(
                         "%s group '%s' cannot be written to %s id=%d",
-                        group.layout().getGroup().scope(),
-                        group.layout().getGroup().name(),
-                        scope,
-                        id);
+                        group.scope(), group.name(), change.scope(), change.id());
             }
         }
-        return new RowChange(scope, id, revision, groups, RowFormat.encode(revision, groups), null);
     }
 
-    public static RowChange ofDeletion(Scope scope, long id) {
-        return new RowChange(scope, id, 0, List.of(), new byte[0], null);
-    }
-
+    /** Validates the row of {@code change}. */
     public static RowChange ofImport(EntityChange change, Map<Long, GroupLayout> layoutsById) {
         StoredEntity entity = change.content();
-        Row row = entity.hasRow() ? RowFormat.decode(entity.row(), layoutsById::get) : Row.of(0, List.of());
         return new RowChange(
-                change.scope(), change.id(), row.getRevision(), row.copyGroups(), entity.row(), entity.metadata());
+                change,
+                entity.hasRow()
+                        ? RowFormat.decode(entity.row(), layoutsById::get).getLayouts()
+                        : List.of());
     }
 
-    public EntityChange toEntityChange() {
-        if (importedMetadata != null) {
-            return EntityChange.ofImport(scope, id, new StoredEntity(encodedRow, importedMetadata));
-        }
-        return isDeletion() ? EntityChange.ofDeletion(scope, id) : EntityChange.ofWrite(scope, id, encodedRow);
+    public EntityKey getKey() {
+        return new EntityKey(change.scope(), change.id());
     }
 
-    public boolean isDeletion() {
-        return groups.isEmpty();
+    public long getHeapBytes() {
+        return ChangeBatch.getEncodedSize(change) + OVERHEAD_BYTES;
     }
 }

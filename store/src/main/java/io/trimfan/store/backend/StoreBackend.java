@@ -1,10 +1,9 @@
 package io.trimfan.store.backend;
 
-import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.store.StoreScan;
+import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.util.BitSet;
@@ -18,10 +17,10 @@ public interface StoreBackend extends AutoCloseable {
     /**
      * The outcome of {@link ChangeWriter#submitChanges}.
      *
-     * @param existed the indices of the changes whose entity had a row
+     * @param outcomes what each change did
      * @param synced completes when the changes are durable
      */
-    record Commit(BitSet existed, CompletableFuture<?> synced) {}
+    record Commit(List<ChangeOutcome> outcomes, CompletableFuture<?> synced) {}
 
     /** A {@link RowFetch} before decoding. */
     record EncodedFetch(
@@ -46,9 +45,7 @@ public interface StoreBackend extends AutoCloseable {
         return startFetch(scope, ids).rows();
     }
 
-    default StoreScan openScan() {
-        throw new TrimfanException(Code.FAILED_PRECONDITION, "this kind of feature store cannot be scanned");
-    }
+    StoreScan openScan();
 
     /** Returns the JSON of a layout. Never blocks. */
     CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId);

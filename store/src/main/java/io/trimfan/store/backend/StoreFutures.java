@@ -7,13 +7,11 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,23 +43,6 @@ public final class StoreFutures {
     /** Completes when all {@code operations} are done, and fails if any has failed. */
     public static CompletableFuture<Void> combineAll(Stream<? extends CompletableFuture<?>> operations) {
         return CompletableFuture.allOf(operations.toArray(CompletableFuture<?>[]::new));
-    }
-
-    /** Completes once {@code quorum} of {@code votes} have succeeded, and fails as soon as that is impossible. */
-    public static CompletableFuture<Void> combineQuorum(List<? extends CompletableFuture<?>> votes, int quorum) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        AtomicInteger successCount = new AtomicInteger();
-        AtomicInteger failureCount = new AtomicInteger();
-        for (CompletableFuture<?> vote : votes) {
-            var _ = vote.whenComplete((_, failure) -> {
-                if (failure == null && successCount.incrementAndGet() == quorum) {
-                    result.complete(null);
-                } else if (failure != null && failureCount.incrementAndGet() > votes.size() - quorum) {
-                    result.completeExceptionally(failure);
-                }
-            });
-        }
-        return quorum == 0 ? CompletableFuture.completedFuture(null) : result;
     }
 
     /** Blocks until {@code operation} has succeeded or failed, or for {@code timeout}. Returns whether it succeeded. */

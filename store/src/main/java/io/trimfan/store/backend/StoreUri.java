@@ -25,7 +25,7 @@ public sealed interface StoreUri {
     }
 
     /**
-     * A Valkey or Redis server, or seed nodes of a cluster.
+     * A Valkey or Redis server, or seed nodes of a Cluster to copy from.
      *
      * @param aofDirectory the directory of the server's append-only files, which the writer then syncs itself. With
      *     {@code appendfsync no} this is as durable as {@code appendfsync always}, and no read waits for an fsync. Off
@@ -100,7 +100,7 @@ public sealed interface StoreUri {
         }
 
         public static TrimfanException createSentinelError() {
-            return invalidArgument("Sentinel is not supported as a feature store; use a Cluster, or an address that"
+            return invalidArgument("Sentinel is not supported as a feature store; use an address that"
                     + " always leads to the primary");
         }
 
@@ -117,23 +117,17 @@ public sealed interface StoreUri {
     /** How roots learn which rows of a Valkey or Redis store have changed. */
     enum FeedKind {
         TRACKING,
-        /**
-         * Roots keep their rows even if they lose the connections to all servers of a shard. Not the default, because
-         * writes cost more, and one writer without this parameter makes all rows of its shards expire. Set it for a server
-         * without replicas whose connections often break. See journal/change-feed.md.
-         */
-        LOG,
-        /** Rows only expire. For a server that supports neither of the others. */
+
+        /** Rows only expire. For a server that does not support key tracking. */
         OFF;
 
         private static FeedKind parse(String name) {
             return switch (name) {
-                case "tracking" -> TRACKING;
-                case "log" -> LOG;
+                // Stored cluster files may have "log".
+                case "tracking", "log" -> TRACKING;
                 case "off" -> OFF;
                 default ->
-                    throw invalidArgument(
-                            "the feature store URI has change_feed=%s, expected tracking, log or off", name);
+                    throw invalidArgument("the feature store URI has change_feed=%s, expected tracking or off", name);
             };
         }
     }

@@ -42,9 +42,7 @@ public final class WriteQueue implements ChangeWriter {
 
     @Override
     public CompletableFuture<Commit> submitChanges(List<RowChange> changes) {
-        long byteCount = changes.stream()
-                .mapToLong(change -> change.encodedRow().length + RowChange.OVERHEAD_BYTES)
-                .sum();
+        long byteCount = changes.stream().mapToLong(RowChange::getHeapBytes).sum();
         Batch batch = new Batch(changes, byteCount + RowChange.OVERHEAD_BYTES, new CompletableFuture<>());
         enqueueBatch(batch);
         return batch.result();
@@ -108,7 +106,7 @@ public final class WriteQueue implements ChangeWriter {
         int offset = 0;
         for (Batch batch : group) {
             int endOffset = offset + batch.changes().size();
-            batch.result().complete(new Commit(commit.existed().get(offset, endOffset), commit.synced()));
+            batch.result().complete(new Commit(commit.outcomes().subList(offset, endOffset), commit.synced()));
             offset = endOffset;
         }
     }

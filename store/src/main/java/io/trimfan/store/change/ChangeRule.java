@@ -1,16 +1,17 @@
 package io.trimfan.store.change;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.function.LongFunction;
-import io.trimfan.core.row.GroupLayout;
-import java.nio.BufferUnderflowException;
-import java.util.List;
-import java.time.Duration;
-import io.trimfan.core.row.RowFormat;
-import io.trimfan.core.row.Row;
-import org.jspecify.annotations.Nullable;
 import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.row.RowFormat;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What a change does to an entity. A pure function, so every replica and every kind of store gets the same result. */
 public final class ChangeRule {
@@ -29,7 +30,8 @@ public final class ChangeRule {
     /** Throws a {@link TrimfanException} if the entity or the change is malformed or uses an unknown layout. */
     public Result applyChange(StoredEntity previous, EntityChange change, long commitMillis) {
         StoredEntity content = change.content();
-        boolean insertion = change.kind() == EntityChange.Kind.WRITE && previous.isAbsent() && content.metadata().length == 0;
+        boolean insertion =
+                change.kind() == EntityChange.Kind.WRITE && previous.isAbsent() && content.metadata().length == 0;
         if (insertion || change.kind() == EntityChange.Kind.IMPORT) {
             if (insertion || content.hasRow()) {
                 var _ = decodeRow(content);

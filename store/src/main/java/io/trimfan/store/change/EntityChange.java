@@ -32,13 +32,15 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
     }
 
     /** {@code ttlMillis} has an element for each group of the row, which is 0 if the group does not expire. */
-    public static EntityChange ofWrite(Scope scope, long id, byte[] encodedRow, long eventTimeMillis, long[] ttlMillis) {
+    public static EntityChange ofWrite(
+            Scope scope, long id, byte[] encodedRow, long eventTimeMillis, long[] ttlMillis) {
         ByteArrayDataOutput parameters = startParameters(eventTimeMillis);
         Arrays.stream(ttlMillis).forEach(parameters::writeLong);
         return new EntityChange(Kind.WRITE, scope, id, new StoredEntity(encodedRow, parameters.toByteArray()));
     }
 
-    public static EntityChange ofUpdate(Scope scope, long id, long revision, List<FeatureAssignment> assignments, long eventTimeMillis) {
+    public static EntityChange ofUpdate(
+            Scope scope, long id, long revision, List<FeatureAssignment> assignments, long eventTimeMillis) {
         ByteArrayDataOutput parameters = startParameters(eventTimeMillis);
         parameters.writeLong(revision);
         assignments.forEach(assignment -> assignment.writeTo(parameters));

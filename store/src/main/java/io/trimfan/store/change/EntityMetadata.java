@@ -1,14 +1,15 @@
 package io.trimfan.store.change;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
-import java.nio.ByteBuffer;
-import io.trimfan.core.TrimfanException;
-import java.nio.BufferUnderflowException;
-import com.google.common.io.ByteArrayDataOutput;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.trimfan.core.TrimfanException.Code;
-import com.google.common.io.ByteStreams;
 
 /** The event times and expiry times of one entity, in milliseconds since the Unix epoch. Mutable. */
 final class EntityMetadata {
@@ -48,9 +49,13 @@ final class EntityMetadata {
     /** Returns when the next group expires or, without a row, when every event that these times reject is too old. */
     long getExpiryMillis(boolean hasRow) {
         if (hasRow) {
-            return timesByGroup.values().stream().mapToLong(times -> times.expiryMillis).reduce(StoredEntity.NEVER, Math::min);
+            return timesByGroup.values().stream()
+                    .mapToLong(times -> times.expiryMillis)
+                    .reduce(StoredEntity.NEVER, Math::min);
         }
-        return timesByGroup.values().stream().mapToLong(times -> times.writeMillis).reduce(deletionMillis, Math::max)
+        return timesByGroup.values().stream()
+                        .mapToLong(times -> times.writeMillis)
+                        .reduce(deletionMillis, Math::max)
                 + ChangeRule.RETENTION.toMillis();
     }
 
@@ -83,7 +88,8 @@ final class EntityMetadata {
         }
         ByteBuffer input = ByteBuffer.wrap(bytes);
         if (input.get() != VERSION) {
-            throw new TrimfanException(Code.DATA_LOSS, "stored metadata has format version %d, expected %d", bytes[0], VERSION);
+            throw new TrimfanException(
+                    Code.DATA_LOSS, "stored metadata has format version %d, expected %d", bytes[0], VERSION);
         }
         try {
             metadata.deletionMillis = input.getLong();

@@ -1,19 +1,19 @@
 package io.trimfan.store.change;
 
-import java.util.Map;
-import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.value.FeatureValue;
-import java.util.List;
-import io.trimfan.core.row.PackedGroup;
-import io.trimfan.core.row.RowFormat;
-import com.google.common.collect.Maps;
-import io.trimfan.core.row.Row;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-
 import static io.trimfan.store.change.EntityMetadata.NO_TIME;
+
+import com.google.common.collect.Maps;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.row.RowFormat;
+import io.trimfan.core.value.FeatureValue;
 import io.trimfan.store.change.EntityMetadata.GroupTimes;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entity, decoded for a change that commits at {@code commitMillis}. It orders events, so that their order of arrival
@@ -93,7 +93,8 @@ final class EntityState {
         if (isBefore(eventMillis, metadata.deletionMillis)) {
             return ChangeOutcome.DELETED;
         }
-        if (!assignments.stream().map(FeatureAssignment::layout).allMatch(this::hasGroup)) {
+        if (assignments.isEmpty()
+                || !assignments.stream().map(FeatureAssignment::layout).allMatch(this::hasGroup)) {
             return ChangeOutcome.NOTHING_TO_UPDATE;
         }
         Map<GroupLayout, Map<String, FeatureValue>> valuesByLayout = new HashMap<>();
@@ -105,7 +106,9 @@ final class EntityState {
                 partial = true;
                 continue;
             }
-            valuesByLayout.computeIfAbsent(assignment.layout(), _ -> new HashMap<>()).put(featureName, assignment.value());
+            valuesByLayout
+                    .computeIfAbsent(assignment.layout(), _ -> new HashMap<>())
+                    .put(featureName, assignment.value());
             if (eventMillis > times.writeMillis) {
                 times.updateMillisByFeature.put(featureName, eventMillis);
             }
@@ -123,10 +126,13 @@ final class EntityState {
         if (isBefore(eventMillis, metadata.deletionMillis)) {
             return ChangeOutcome.STALE_EVENT;
         }
-        metadata.deletionMillis = Math.max(metadata.deletionMillis, eventMillis == NO_TIME ? commitMillis : eventMillis);
+        metadata.deletionMillis =
+                Math.max(metadata.deletionMillis, eventMillis == NO_TIME ? commitMillis : eventMillis);
         metadata.timesByGroup.values().removeIf(times -> !isBefore(eventMillis, times.writeMillis));
         List<String> groupNames = List.copyOf(groupsByName.keySet());
-        groupNames.stream().filter(name -> !metadata.timesByGroup.containsKey(name)).forEach(this::removeGroup);
+        groupNames.stream()
+                .filter(name -> !metadata.timesByGroup.containsKey(name))
+                .forEach(this::removeGroup);
         return !groupNames.isEmpty() && groupsByName.size() == groupNames.size()
                 ? ChangeOutcome.STALE_EVENT
                 : selectOutcome(!groupNames.isEmpty(), !groupsByName.isEmpty());

@@ -1,16 +1,17 @@
 package io.trimfan.store.change;
 
-import java.nio.ByteBuffer;
-import com.google.common.io.ByteArrayDataOutput;
-import java.util.Objects;
+import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.LongFunction;
-import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.value.FeatureValue;
+
+import com.google.common.io.ByteArrayDataOutput;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.value.FeatureValue;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import static io.trimfan.core.TrimfanException.invalidArgument;
 
 /** The new value of the feature at {@code featureIndex} in {@code layout}. */
 public record FeatureAssignment(GroupLayout layout, int featureIndex, FeatureValue value) {
@@ -26,7 +27,8 @@ public record FeatureAssignment(GroupLayout layout, int featureIndex, FeatureVal
     }
 
     void writeTo(ByteArrayDataOutput output) {
-        byte[] elements = new byte[value.isNull() ? 0 : value.getLength() * value.getType().getByteWidth()];
+        byte[] elements = new byte
+                [value.isNull() ? 0 : value.getLength() * value.getType().getByteWidth()];
         value.copyElements(elements, 0);
         output.writeLong(layout.getId());
         output.writeInt(featureIndex);
@@ -49,8 +51,12 @@ public record FeatureAssignment(GroupLayout layout, int featureIndex, FeatureVal
         input.get(elements);
         Feature feature = layout.getFeatures().get(featureIndex);
         int width = feature.type().getByteWidth();
-        return new FeatureAssignment(layout, featureIndex, feature.isString()
-                ? FeatureValue.ofString(feature, new String(elements, UTF_8))
-                : FeatureValue.ofEncoded(feature, size / width, index -> Bytes.getElement(elements, index * width, width)));
+        return new FeatureAssignment(
+                layout,
+                featureIndex,
+                feature.isString()
+                        ? FeatureValue.ofString(feature, new String(elements, UTF_8))
+                        : FeatureValue.ofEncoded(
+                                feature, size / width, index -> Bytes.getElement(elements, index * width, width)));
     }
 }

@@ -4,7 +4,6 @@ import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.store.EntityKey;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
@@ -15,7 +14,6 @@ import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.wire.Reply;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,23 +45,25 @@ final class ReplicatedWriter implements ChangeWriter {
         Map<Integer, List<Integer>> indexesByShard = IntStream.range(0, changes.size())
                 .boxed()
                 .collect(Collectors.groupingBy(
-                        index -> getKey(changes.get(index)).computeShard(queues.size())));
-        CompletableFuture<BitSet> existed = completedFuture(new BitSet());
+                        index -> changes.get(index).getKey().computeShard(queues.size())));
+        CompletableFuture<ChangeOutcome[]> outcomes = completedFuture(new ChangeOutcome[changes.size()]);
         for (int shard = 0; shard < queues.size(); shard++) {
             List<Integer> indexes = indexesByShard.getOrDefault(shard, List.of());
             // An empty call waits for all earlier ones, as in the other backends.
             if (!indexes.isEmpty() || changes.isEmpty()) {
-                existed = existed.thenCombine(
+                outcomes = outcomes.thenCombine(
                         queues.get(shard)
                                 .submitChanges(
                                         indexes.stream().map(changes::get).toList()),
                         (all, commit) -> {
-                            commit.existed().stream().map(indexes::get).forEach(all::set);
+                            for (int position = 0; position < indexes.size(); position++) {
+                                all[indexes.get(position)] = commit.outcomes().get(position);
+                            }
                             return all;
                         });
             }
         }
-        return existed.thenApply(all -> new Commit(all, completedFuture(true)));
+        return outcomes.thenApply(all -> new Commit(List.of(all), completedFuture(true)));
     }
 
     private Commit commitChanges(
@@ -71,21 +71,17 @@ final class ReplicatedWriter implements ChangeWriter {
         List<GroupLayout> newLayouts = layouts.addLayouts(changes).stream()
                 .filter(layout -> !storedLayouts.contains(layout))
                 .toList();
-        List<ShardWriter.Batch> batches = splitChanges(
-                newLayouts, changes.stream().map(RowChange::toEntityChange).toList());
+        List<ShardWriter.Batch> batches =
+                splitChanges(newLayouts, changes.stream().map(RowChange::change).toList());
         List<Reply.Committed> replies = awaitResult(connector.submitOperation(() -> writer.commitBatches(batches)));
         storedLayouts.addAll(newLayouts);
         shard.getOwnWrites()
                 .recordChanges(
-                        changes.stream().map(ReplicatedWriter::getKey).toList(),
+                        changes.stream().map(RowChange::getKey).toList(),
                         replies.stream().mapToLong(Reply.Committed::index).max().orElse(0));
         List<ChangeOutcome> outcomes =
                 replies.stream().flatMap(reply -> reply.outcomes().stream()).toList();
-        BitSet existed = new BitSet();
-        for (int index = 0; index < outcomes.size(); index++) {
-            existed.set(index, outcomes.get(index) == ChangeOutcome.APPLIED_TO_EXISTING);
-        }
-        return new Commit(existed, completedFuture(true));
+        return new Commit(outcomes, completedFuture(true));
     }
 
     /** The first batch carries the layouts, since a shard applies the batches in order. */
@@ -106,10 +102,6 @@ final class ReplicatedWriter implements ChangeWriter {
             byteCount += size;
         }
         return batches;
-    }
-
-    private static EntityKey getKey(RowChange change) {
-        return new EntityKey(change.scope(), change.id());
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.trimfan.store.sqlite;
 
-import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.io.MoreFiles;
@@ -8,20 +7,24 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.row.Row;
-import io.trimfan.core.row.RowFormat;
+import io.trimfan.store.StoreScan;
 import io.trimfan.store.backend.ChangeWriter;
+import io.trimfan.store.backend.ExpirySweeper;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
+import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.WriteQueue;
+import io.trimfan.store.change.ChangeOutcome;
+import io.trimfan.store.change.ChangeRule;
+import io.trimfan.store.change.StoredEntity;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -122,39 +125,40 @@ public final class SqliteBackend implements StoreBackend {
 
     @Override
     public ChangeWriter createWriter(LayoutCache layouts) {
-        return new WriteQueue(changes -> applyChanges(changes, layouts));
+        return new ExpirySweeper(
+                new WriteQueue(changes -> applyChanges(changes, layouts)),
+                maxCount -> submitQuery(connection -> connection.findExpiries(System.currentTimeMillis(), maxCount)));
+    }
+
+    @Override
+    public StoreScan openScan() {
+        try {
+            return new SqliteScan(SqliteConnection.connect(file));
+        } catch (SQLException e) {
+            throw StoreFutures.translateFailure(e);
+        }
     }
 
     private Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
-        BitSet existed = new BitSet();
+        List<ChangeOutcome> outcomes = new ArrayList<>();
+        ChangeRule rule = layouts.createRule();
         try {
             writeConnection.runTransaction(() -> {
                 for (GroupLayout layout : layouts.addLayouts(changes)) {
                     writeConnection.writeLayout(layout);
                 }
-                for (int index = 0; index < changes.size(); index++) {
-                    existed.set(index, applyChange(changes.get(index), layouts));
+                long commitMillis = System.currentTimeMillis();
+                for (RowChange change : changes) {
+                    StoredEntity previous = writeConnection.readEntity(change.getKey());
+                    ChangeRule.Result result = rule.applyChange(previous, change.change(), commitMillis);
+                    writeConnection.writeEntity(change.getKey(), previous, result.entity());
+                    outcomes.add(result.outcome());
                 }
             });
         } catch (SQLException e) {
             throw handleFailure(writeConnection, e);
         }
-        return new Commit(existed, completedFuture(null));
-    }
-
-    /** Returns whether the entity had a row. */
-    private boolean applyChange(RowChange change, LayoutCache layouts) throws SQLException {
-        if (change.isDeletion()) {
-            return writeConnection.deleteRow(change.scope(), change.id());
-        }
-        byte[] previousBytes = writeConnection.readRows(change.scope(), new long[] {change.id()})[0];
-        byte[] encodedRow = change.encodedRow();
-        if (previousBytes != null) {
-            Row previous = RowFormat.decode(previousBytes, layoutId -> awaitResult(layouts.loadLayout(layoutId)));
-            encodedRow = RowFormat.merge(previous, change.revision(), change.groups());
-        }
-        writeConnection.writeRow(change.scope(), change.id(), encodedRow);
-        return previousBytes != null;
+        return new Commit(outcomes, completedFuture(null));
     }
 
     private TrimfanException handleFailure(SqliteConnection connection, SQLException failure) {

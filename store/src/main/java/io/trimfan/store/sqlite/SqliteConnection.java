@@ -6,7 +6,10 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.EntityKey;
 import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.change.StoredEntity;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -14,6 +17,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -89,6 +93,13 @@ final class SqliteConnection implements AutoCloseable {
                     version,
                     SCHEMA_VERSION);
         }
+        // A process that does not know these tables still reads every row, so they need no new schema version.
+        for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
+            String table = getMetadataTable(scope);
+            executeSql("CREATE TABLE IF NOT EXISTS " + table
+                    + " (id INTEGER PRIMARY KEY, metadata BLOB NOT NULL, expiry_ms INTEGER NOT NULL)");
+            executeSql("CREATE INDEX IF NOT EXISTS %1$s_by_expiry ON %1$s (expiry_ms)".formatted(table));
+        }
     }
 
     // This statement upgrades a read lock, so SQLite ignores the busy timeout when two processes create the file.
@@ -146,16 +157,53 @@ final class SqliteConnection implements AutoCloseable {
         return rows;
     }
 
-    void writeRow(Scope scope, long id, byte[] row) throws SQLException {
-        prepareStatement("REPLACE INTO " + getTable(scope) + " VALUES (?, ?)", id, row)
-                .executeUpdate();
+    StoredEntity readEntity(EntityKey key) throws SQLException {
+        String sql = "SELECT (SELECT row FROM " + getTable(key.scope()) + " WHERE id = ?1), (SELECT metadata FROM "
+                + getMetadataTable(key.scope()) + " WHERE id = ?1)";
+        try (ResultSet result = prepareStatement(sql, key.id()).executeQuery()) {
+            return StoredEntity.ofParts(result.getBytes(1), result.getBytes(2));
+        }
     }
 
-    /** Returns whether the row existed. */
-    boolean deleteRow(Scope scope, long id) throws SQLException {
-        return prepareStatement("DELETE FROM " + getTable(scope) + " WHERE id = ?", id)
-                        .executeUpdate()
-                > 0;
+    /** Writes only the parts that differ from {@code previous}, so the change feed reports no skipped event. */
+    void writeEntity(EntityKey key, StoredEntity previous, StoredEntity next) throws SQLException {
+        if (!Arrays.equals(previous.row(), next.row())) {
+            if (next.hasRow()) {
+                prepareStatement("REPLACE INTO " + getTable(key.scope()) + " VALUES (?, ?)", key.id(), next.row())
+                        .executeUpdate();
+            } else {
+                deleteRecord(getTable(key.scope()), key.id());
+            }
+        }
+
+        if (next.metadata().length > 0) {
+            prepareStatement(
+                            "REPLACE INTO " + getMetadataTable(key.scope()) + " VALUES (?, ?, ?)",
+                            key.id(),
+                            next.metadata(),
+                            next.getExpiryMillis())
+                    .executeUpdate();
+        } else if (previous.metadata().length > 0) {
+            deleteRecord(getMetadataTable(key.scope()), key.id());
+        }
+    }
+
+    private void deleteRecord(String table, long id) throws SQLException {
+        prepareStatement("DELETE FROM " + table + " WHERE id = ?", id).executeUpdate();
+    }
+
+    List<EntityChange> findExpiries(long timeMillis, int maxCount) throws SQLException {
+        List<EntityChange> expiries = new ArrayList<>();
+        for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
+            String sql = "SELECT id FROM " + getMetadataTable(scope) + " WHERE expiry_ms <= ? LIMIT ?";
+            try (ResultSet result = prepareStatement(sql, timeMillis, maxCount - expiries.size())
+                    .executeQuery()) {
+                while (result.next()) {
+                    expiries.add(EntityChange.ofExpiry(scope, result.getLong(1)));
+                }
+            }
+        }
+        return expiries;
     }
 
     long[] sampleIds(Scope scope, int maxIdCount) throws SQLException {
@@ -186,6 +234,10 @@ final class SqliteConnection implements AutoCloseable {
         }
         prepareStatement("INSERT INTO layouts VALUES (?, ?)", layout.getId(), layout.toJson())
                 .executeUpdate();
+    }
+
+    static String getMetadataTable(Scope scope) {
+        return scope == Scope.USER ? "user_metadata" : "candidate_metadata";
     }
 
     static String getTable(Scope scope) {

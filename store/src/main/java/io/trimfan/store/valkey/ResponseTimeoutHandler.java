@@ -3,7 +3,6 @@ package io.trimfan.store.valkey;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lettuce.core.protocol.CommandHandler;
-import io.lettuce.core.protocol.CommandType;
 import io.lettuce.core.protocol.RedisCommand;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,21 +14,15 @@ import java.time.Duration;
  */
 final class ResponseTimeoutHandler extends ChannelDuplexHandler {
     /** Longer than a read's timeout, so that a reconnection does not fail a read that is merely slow. */
-    static final Duration DEFAULT_TIMEOUT = ReadLimiter.TIMEOUT.plusSeconds(1);
+    private static final Duration TIMEOUT = ReadLimiter.TIMEOUT.plusSeconds(1);
 
     /** Silence is counted in checks, so that a pause of this process does not count as the server's. */
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
-    private final Duration rowTimeout;
     private int silentCheckCount;
 
     /** An idle channel has no timer, because a root has hundreds of channels to a large cluster. */
     private boolean checkScheduled;
-
-    /** {@code rowTimeout} applies while the oldest pending command reads rows. */
-    ResponseTimeoutHandler(Duration rowTimeout) {
-        this.rowTimeout = rowTimeout;
-    }
 
     @Override
     public void flush(ChannelHandlerContext context) {
@@ -58,8 +51,7 @@ final class ResponseTimeoutHandler extends ChannelDuplexHandler {
         if (oldest == null) {
             return;
         }
-        Duration timeout = CommandType.MGET.equals(oldest.getType()) ? rowTimeout : DEFAULT_TIMEOUT;
-        if (++silentCheckCount > timeout.dividedBy(CHECK_INTERVAL)) {
+        if (++silentCheckCount > TIMEOUT.dividedBy(CHECK_INTERVAL)) {
             var _ = context.close();
         } else {
             scheduleCheck(context);

@@ -41,9 +41,17 @@ record ServerInfo(Map<String, String> fields) {
         return getField("role").equals("master");
     }
 
-    /** Whether the server is a replica that has synchronized with its primary. */
-    boolean isConnectedReplica() {
-        return "up".equals(fields.get("master_link_status"));
+    long getTimeMillis() {
+        return Long.parseLong(getField("server_time_usec")) / 1000;
+    }
+
+    long getCommandCount() {
+        return Long.parseLong(getField("total_commands_processed"));
+    }
+
+    /** Returns a text that changes with every SWAPDB. Only {@code INFO all} has it. */
+    String getSwapStatistics() {
+        return fields.getOrDefault("cmdstat_swapdb", "");
     }
 
     String getReplicationId() {
@@ -63,19 +71,6 @@ record ServerInfo(Map<String, String> fields) {
         return (int) IntStream.range(0, getReplicaCount())
                 .filter(index -> fields.getOrDefault("slave" + index, "").contains("state=online"))
                 .count();
-    }
-
-    /** Whether this server has applied every write that {@code other} had. */
-    boolean hasReached(ServerInfo other) {
-        return getReplicationId().equals(other.getReplicationId()) && getOffset() >= other.getOffset();
-    }
-
-    /**
-     * Whether one failover, with no full resynchronization, leads from the data of {@code earlier} to this server's. A
-     * demoted server avoids a full resynchronization only if the new primary has all its writes.
-     */
-    boolean isSuccessorOf(ServerInfo earlier) {
-        return getField("master_replid2").equals(earlier.getReplicationId());
     }
 
     /** Whether the server has been a primary ever since {@code earlier}. Its first replica also changes its ID. */

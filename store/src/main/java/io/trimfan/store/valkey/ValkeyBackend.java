@@ -1,24 +1,29 @@
 package io.trimfan.store.valkey;
 
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lettuce.core.Range;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
+import io.lettuce.core.ZRange;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.store.StoreScan;
 import io.trimfan.store.backend.ChangeWriter;
+import io.trimfan.store.backend.ExpirySweeper;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.ShardState;
-import io.trimfan.store.backend.ShardState.Status;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.backend.StoreUri.FeedKind;
 import io.trimfan.store.backend.WriteQueue;
+import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedSource;
 import io.trimfan.store.feed.FeedThread;
 import io.trimfan.store.feed.ShardedFeed;
 import io.trimfan.store.valkey.ValkeyNode.Purpose;
-import io.trimfan.store.valkey.ValkeyTopology.Shard;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,9 +35,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Valkey or Redis server or cluster. A row is one string, so a fetch is one pipeline of MGETs. Reads have their
+ * A Valkey or Redis primary. A row is one string, so a fetch is one pipeline of MGETs. Reads have their
  * own connection and never queue behind this process's writes. One lost packet can stall that connection for 200 ms,
- * so a late fetch is repeated on a second one. A cluster's shard can stall too, so its replicas are asked as well.
+ * so a late fetch is repeated on a second one.
  */
 public final class ValkeyBackend implements StoreBackend {
     private static final int MAX_PENDING_READS = 1024;
@@ -43,11 +48,7 @@ public final class ValkeyBackend implements StoreBackend {
 
     private static final int KEYS_PER_SCAN = 1000;
 
-    private static final Duration ANCHOR_CHECK_INTERVAL = Duration.ofSeconds(1);
-
-    private final ValkeyTopology topology;
-    private final ValkeyLayouts storedLayouts;
-    private final ValkeyReplicas replicas;
+    private final ValkeyNode node;
     private final @Nullable AofSyncer aofSyncer;
     private final FeedKind feedKind;
     private final ReadLimiter firstAttempts = new ReadLimiter(MAX_PENDING_READS);
@@ -56,42 +57,43 @@ public final class ValkeyBackend implements StoreBackend {
     /** Separate from rowHedges, because every fetch that needs a layout waits for the same read. */
     private final ReadLimiter layoutHedges = new ReadLimiter(MAX_PENDING_HEDGES);
 
-    ValkeyBackend(ValkeyTopology topology, StoreUri.Valkey uri) {
-        this.topology = topology;
+    private ValkeyBackend(ValkeyNode node, StoreUri.Valkey uri) {
+        this.node = node;
         feedKind = uri.feedKind();
-        storedLayouts = new ValkeyLayouts(topology);
-        replicas = new ValkeyReplicas(topology);
         aofSyncer = uri.aofDirectory() == null ? null : new AofSyncer(uri.aofDirectory());
     }
 
     public static ValkeyBackend open(StoreUri.Valkey uri) {
-        return new ValkeyBackend(ValkeyTopology.open(uri), uri);
+        return new ValkeyBackend(ValkeyNode.open(uri), uri);
     }
 
     @Override
     public EncodedFetch startFetch(Scope scope, long[] ids) {
-        ValkeyRead read = new ValkeyRead(topology, scope, ids);
-        CompletableFuture<byte[] @Nullable []> firstAttempt = firstAttempts.submitRead(read::readAll);
+        CompletableFuture<byte[] @Nullable []> firstAttempt =
+                firstAttempts.submitRead(() -> ValkeyRead.readRows(node, Purpose.READ, scope, ids));
         CompletableFuture<Boolean> lateness = detectLateness(firstAttempt);
         // A second attempt would double the load of a server that is busy, and so keep it late.
-        CompletableFuture<Boolean> stall =
-                lateness.thenApply(late -> late && !read.isOnlyQueued(HEDGE_DELAY.dividedBy(2)));
+        CompletableFuture<Boolean> stall = lateness.thenApply(late ->
+                late && (firstAttempt.isDone() || !node.getReadWindow().hasAnsweredWithin(HEDGE_DELAY.dividedBy(2))));
         return new EncodedFetch(
-                hedgeRead(firstAttempt, stall, rowHedges, read::repeatUnanswered),
-                lateness.thenCompose(late -> late && topology.isCluster()
-                        ? replicas.fetchFallbackRows(read)
-                        : CompletableFuture.completedFuture(List.of())));
+                hedgeRead(firstAttempt, stall, rowHedges, () -> ValkeyRead.readRows(node, Purpose.HEDGE, scope, ids)),
+                completedFuture(List.of()));
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId) {
         CompletableFuture<Optional<byte[]>> firstAttempt =
-                firstAttempts.submitRead(() -> storedLayouts.fetchLayout(layoutId, Purpose.READ));
+                firstAttempts.submitRead(() -> readLayout(layoutId, Purpose.READ));
         return hedgeRead(
-                firstAttempt,
-                detectLateness(firstAttempt),
-                layoutHedges,
-                () -> storedLayouts.fetchLayout(layoutId, Purpose.HEDGE));
+                firstAttempt, detectLateness(firstAttempt), layoutHedges, () -> readLayout(layoutId, Purpose.HEDGE));
+    }
+
+    /** A layout's ID is its content hash, so even an unproven server's answer is right. */
+    private CompletableFuture<Optional<byte[]>> readLayout(long layoutId, Purpose purpose) {
+        return node.getUnprovenConnection(purpose)
+                .thenCompose(connection ->
+                        connection.getCommands().hget(ValkeyKeys.LAYOUTS, ValkeyKeys.encodeLayoutField(layoutId)))
+                .thenApply(Optional::ofNullable);
     }
 
     /** Completes with true as soon as {@code attempt} has failed or has taken HEDGE_DELAY. */
@@ -115,69 +117,71 @@ public final class ValkeyBackend implements StoreBackend {
         return result;
     }
 
-    // SCAN visits keys in hash order, and slots are hashes too, so the first keys are a uniform sample.
+    // SCAN visits keys in hash order, so the first keys are a uniform sample.
     @Override
     public CompletableFuture<long[]> sampleIds(Scope scope, int maxIdCount) {
         Set<Long> ids = new LinkedHashSet<>();
-        CompletableFuture<Void> scans = CompletableFuture.completedFuture(null);
-        for (Shard shard : topology.getShards()) {
-            scans = scans.thenCompose(_ -> scanIds(shard, scope, maxIdCount, ScanCursor.INITIAL, ids));
-        }
-        return scans.thenApply(
-                _ -> ids.stream().limit(maxIdCount).mapToLong(Long::longValue).toArray());
+        return scanIds(scope, maxIdCount, ScanCursor.INITIAL, ids)
+                .thenApply(_ -> ids.stream()
+                        .limit(maxIdCount)
+                        .mapToLong(Long::longValue)
+                        .toArray());
     }
 
-    private CompletableFuture<Void> scanIds(
-            Shard shard, Scope scope, int maxIdCount, ScanCursor cursor, Set<Long> ids) {
+    private CompletableFuture<Void> scanIds(Scope scope, int maxIdCount, ScanCursor cursor, Set<Long> ids) {
         if (cursor.isFinished() || ids.size() >= maxIdCount) {
             return CompletableFuture.completedFuture(null);
         }
         ScanArgs arguments =
                 ScanArgs.Builder.matches(ValkeyKeys.getRowPrefix(scope) + "*").limit(KEYS_PER_SCAN);
         return firstAttempts
-                .submitRead(() -> shard.primary()
-                        .getProvenConnection(Purpose.READ)
+                .submitRead(() -> node.getProvenConnection(Purpose.READ)
                         .thenCompose(connection -> connection.getCommands().scan(cursor, arguments)))
                 .thenCompose(page -> {
-                    page.getKeys().forEach(key -> ids.add(ValkeyKeys.decodeRowKey(scope, key)));
-                    return scanIds(shard, scope, maxIdCount, page, ids);
+                    page.getKeys()
+                            .forEach(key -> ids.add(ValkeyKeys.decodeRowKey(key).id()));
+                    return scanIds(scope, maxIdCount, page, ids);
                 });
     }
 
     @Override
     public ChangeWriter createWriter(LayoutCache layouts) {
-        ShardCommit.Context context = createCommitContext(layouts);
-        Supplier<WriteQueue> laneFactory = () -> new WriteQueue(new ValkeyWriter(context)::applyChanges);
-        if (!topology.isCluster()) {
-            return laneFactory.get();
-        }
-        topology.repeatTask(ANCHOR_CHECK_INTERVAL, () -> commitNewAnchors(context));
-        return new WriteLanes(topology, laneFactory);
+        return new ExpirySweeper(
+                new WriteQueue(new ValkeyWriter(node, layouts, aofSyncer)::applyChanges), this::findExpiries);
     }
 
-    ShardCommit.Context createCommitContext(LayoutCache layouts) {
-        return new ShardCommit.Context(topology, storedLayouts, layouts, aofSyncer, feedKind == FeedKind.LOG);
+    /** Uses the server's clock, as commits do. */
+    private CompletableFuture<List<EntityChange>> findExpiries(int maxCount) {
+        return node.getControlConnection()
+                .thenCompose(connection -> connection
+                        .getCommands()
+                        .info("server")
+                        .thenCompose(reply -> connection
+                                .getCommands()
+                                .zrange(
+                                        ValkeyKeys.EXPIRIES,
+                                        ZRange.byScore(Range.create(
+                                                        0L,
+                                                        ServerInfo.parse(reply).getTimeMillis()))
+                                                .limit(0, maxCount))))
+                .thenApply(keys -> keys.stream()
+                        .map(ValkeyKeys::decodeRowKey)
+                        .map(key -> EntityChange.ofExpiry(key.scope(), key.id()))
+                        .toList());
     }
 
-    /** A shard's history leaves with its slot. Until the next commit, nothing would reveal a loss on that shard. */
-    private void commitNewAnchors(ShardCommit.Context context) {
-        Witnesses witnesses = topology.getWitnesses();
-        if (witnesses.getRequiredCommits(ValkeyTopology.createAllSlots()).isEmpty()) {
-            return;
-        }
-        for (Shard shard : topology.getShards()) {
-            BitSet anchor = new BitSet();
-            anchor.set(shard.anchorSlot());
-            if (witnesses.getRequiredCommits(anchor).isEmpty()
-                    && shard.primary().getMonitor().getLatestProof().status() == Status.PROVEN) {
-                var _ = ShardCommit.prepare(context, shard.primary(), List.of()).run(false, false);
-            }
-        }
+    @Override
+    public StoreScan openScan() {
+        return new ValkeyScan(
+                awaitResult(node.getProvenConnection(Purpose.HEDGE))
+                        .getChannel()
+                        .sync(),
+                () -> {});
     }
 
     @Override
     public @Nullable FeedThread startFeed(ChangeListener listener) {
-        FeedSource source = new ValkeyFeedSource(topology, feedKind);
+        FeedSource source = new ValkeyFeedSource(node);
         return feedKind == FeedKind.OFF
                 ? null
                 : new FeedThread(executor -> new ShardedFeed(source, listener, executor, System::nanoTime));
@@ -185,7 +189,7 @@ public final class ValkeyBackend implements StoreBackend {
 
     @Override
     public List<ShardState> getShardStates() {
-        return topology.getShardStates();
+        return List.of(node.getState());
     }
 
     @Override
@@ -193,6 +197,6 @@ public final class ValkeyBackend implements StoreBackend {
         if (aofSyncer != null) {
             aofSyncer.close();
         }
-        topology.close();
+        node.close();
     }
 }

@@ -61,17 +61,6 @@ final class ValkeyConnection implements AutoCloseable {
                 .toCompletableFuture();
     }
 
-    CompletableFuture<ServerInfo> fetchClusterInfo() {
-        return getCommands().clusterInfo().thenApply(ServerInfo::parse).toCompletableFuture();
-    }
-
-    CompletableFuture<ClusterView> fetchView() {
-        return getCommands()
-                .clusterNodes()
-                .thenApply(reply -> ClusterView.parse(reply, address))
-                .toCompletableFuture();
-    }
-
     /** Whether an operation failed because its connection had closed, which {@link #isOpen} may not show yet. */
     static boolean isConnectionLoss(Throwable failure) {
         return switch (Throwables.getRootCause(failure)) {

@@ -1,6 +1,8 @@
 package io.trimfan.store.valkey;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.net.HostAndPort;
 import io.lettuce.core.ClientOptions;
@@ -11,6 +13,8 @@ import io.lettuce.core.SocketOptions;
 import io.lettuce.core.SslOptions;
 import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.api.StatefulRedisConnection;
+import io.lettuce.core.cluster.ClusterClientOptions;
+import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.NettyCustomizer;
@@ -41,20 +45,15 @@ final class ValkeyConnector implements AutoCloseable {
 
     /** When a connection closes by itself. */
     enum Timeouts {
-        /** Otherwise the reads that wait for one silent shard would use up the limit that all shards share. */
-        SHARD_READ(Duration.ofSeconds(1), Duration.ofSeconds(1)),
-        READ(Duration.ofSeconds(1), ResponseTimeoutHandler.DEFAULT_TIMEOUT),
+        READ(Duration.ofSeconds(1)),
         /** The caller times its own commands, which may block. */
-        WRITE(Duration.ofSeconds(30), null);
+        WRITE(Duration.ofSeconds(30));
 
         /** The limit on a missing TCP acknowledgement. TCP's own backoff can double the length of a network outage. */
         private final Duration unacknowledgedTimeout;
 
-        private final @Nullable Duration responseTimeout;
-
-        Timeouts(Duration unacknowledgedTimeout, @Nullable Duration responseTimeout) {
+        Timeouts(Duration unacknowledgedTimeout) {
             this.unacknowledgedTimeout = unacknowledgedTimeout;
-            this.responseTimeout = responseTimeout;
         }
     }
 
@@ -79,7 +78,7 @@ final class ValkeyConnector implements AutoCloseable {
                 .build();
     }
 
-    CompletableFuture<ValkeyConnection> openConnection(HostAndPort address, Timeouts timeouts) {
+    private RedisURI createServerUri(HostAndPort address) {
         RedisURI.Builder builder = RedisURI.Builder.redis(address.getHost(), address.getPort())
                 .withDatabase(uri.database())
                 .withSsl(uri.tls() != null)
@@ -87,21 +86,38 @@ final class ValkeyConnector implements AutoCloseable {
         if (!password.isEmpty()) {
             builder.withAuthentication(uri.username() == null ? "default" : uri.username(), password);
         }
-        return connectServer(getClient(timeouts), address, builder.build(), 1).exceptionally(failure -> {
-            String cause = StoreFutures.describeCause(failure);
-            throw new TrimfanException(
-                    Code.UNAVAILABLE,
-                    failure,
-                    "cannot connect to the feature store at %s (%s)%s",
-                    address,
-                    cause,
-                    cause.startsWith("NOPERM") ? "; its user needs '~trimfan:* +@all -@dangerous +info'" : "");
-        });
+        return builder.build();
     }
 
-    /** Switches {@code connection} to a user that has the store's password. */
-    CompletableFuture<String> authenticateUser(ValkeyConnection connection, String username) {
-        return connection.getCommands().auth(username, password).toCompletableFuture();
+    CompletableFuture<ValkeyConnection> openConnection(HostAndPort address, Timeouts timeouts) {
+        return connectServer(getClient(timeouts), address, createServerUri(address), 1)
+                .exceptionally(failure -> {
+                    String cause = StoreFutures.describeCause(failure);
+                    throw new TrimfanException(
+                            Code.UNAVAILABLE,
+                            failure,
+                            "cannot connect to the feature store at %s (%s)%s",
+                            address,
+                            cause,
+                            cause.startsWith("NOPERM") ? "; its user needs '~trimfan:* +@all -@dangerous +info'" : "");
+                });
+    }
+
+    /** Blocks, and returns a connection to the first address of the URI that answers. */
+    ValkeyConnection connectSeed() {
+        CompletableFuture<ValkeyConnection> seed = failedFuture(new IllegalStateException("no address"));
+        for (HostAndPort address : uri.addresses()) {
+            seed = seed.exceptionallyCompose(_ -> openConnection(address, Timeouts.READ));
+        }
+        return awaitResult(seed);
+    }
+
+    /** The caller closes the client before this connector. */
+    RedisClusterClient createClusterClient() {
+        RedisClusterClient client = RedisClusterClient.create(
+                resources, uri.addresses().stream().map(this::createServerUri).toList());
+        client.setOptions(ClusterClientOptions.builder().sslOptions(sslOptions).build());
+        return client;
     }
 
     /** A server or a proxy that closes its connections also closes those that are in their handshake. */
@@ -144,8 +160,8 @@ final class ValkeyConnector implements AutoCloseable {
                         channel.pipeline()
                                 .addFirst(new FlushConsolidationHandler(
                                         FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
-                        if (timeouts.responseTimeout != null) {
-                            channel.pipeline().addFirst(new ResponseTimeoutHandler(timeouts.responseTimeout));
+                        if (timeouts == Timeouts.READ) {
+                            channel.pipeline().addFirst(new ResponseTimeoutHandler());
                         }
                     }
                 })

@@ -2,18 +2,19 @@ package io.trimfan.store.valkey;
 
 import com.google.common.net.HostAndPort;
 import io.trimfan.store.backend.ShardState.Status;
-import io.trimfan.store.backend.StoreUri.FeedKind;
+import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedSource;
 import io.trimfan.store.valkey.ValkeyConnector.Timeouts;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
-/** Gives a change feed the shards of a Valkey or Redis store, and subscriptions of one kind. */
-record ValkeyFeedSource(ValkeyTopology topology, FeedKind kind) implements FeedSource {
+/** Gives a change feed the state of a Valkey or Redis primary, and subscriptions to it. */
+record ValkeyFeedSource(ValkeyNode node) implements FeedSource {
     @Override
     public List<Shard> getShards() {
-        return topology.getShardStates().stream()
+        return Stream.of(node.getState())
                 .map(state -> new Shard(
                         state.primary(),
                         state.replicas(),
@@ -26,14 +27,10 @@ record ValkeyFeedSource(ValkeyTopology topology, FeedKind kind) implements FeedS
 
     @Override
     public CompletableFuture<Subscription> subscribe(HostAndPort address, Sink sink) {
-        return kind == FeedKind.LOG
-                ? LogSubscription.open(this, address, sink)
-                : openConnection(address).thenCompose(connection -> TrackingSubscription.open(connection, sink));
-    }
-
-    /** The connection has no response timeout: after a pause of either side, it still has every message. */
-    CompletableFuture<ValkeyConnection> openConnection(HostAndPort address) {
-        return topology.getConnector().openConnection(address, Timeouts.WRITE);
+        // The connection has no response timeout: after a pause of either side, it still has every message.
+        return node.getConnector()
+                .openConnection(address, Timeouts.WRITE)
+                .thenCompose(connection -> TrackingSubscription.open(connection, sink));
     }
 
     /**
@@ -43,23 +40,19 @@ record ValkeyFeedSource(ValkeyTopology topology, FeedKind kind) implements FeedS
     static CompletableFuture<Position> fetchPosition(ValkeyConnection connection) {
         return connection
                 .fetchReplicationInfo()
-                .thenCompose(info -> fetchStableSlots(connection, info)
-                        .thenApply(slots ->
-                                new Position(connection.getRunId(), info.getReplicationId(), info.getOffset(), slots)));
+                .thenCompose(info -> connection
+                        .getCommands()
+                        .ping()
+                        .thenApply(_ -> new Position(
+                                connection.getRunId(),
+                                info.getReplicationId(),
+                                info.getOffset(),
+                                info.isPrimary() ? createAllSlots() : new BitSet())));
     }
 
-    private static CompletableFuture<BitSet> fetchStableSlots(ValkeyConnection connection, ServerInfo info) {
-        if (!info.isPrimary() || !connection.getInitialInfo().isCluster()) {
-            return connection
-                    .getCommands()
-                    .ping()
-                    .thenApply(_ -> info.isPrimary() ? ValkeyTopology.createAllSlots() : new BitSet())
-                    .toCompletableFuture();
-        }
-        return connection.fetchView().thenApply(view -> {
-            BitSet slots = (BitSet) view.getSelf().slots().clone();
-            slots.andNot(view.getSelf().migratingSlots());
-            return slots;
-        });
+    static BitSet createAllSlots() {
+        BitSet slots = new BitSet();
+        slots.set(0, ChangeListener.SLOT_COUNT);
+        return slots;
     }
 }

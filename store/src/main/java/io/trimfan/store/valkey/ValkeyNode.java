@@ -1,14 +1,19 @@
 package io.trimfan.store.valkey;
 
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.store.backend.StoreFutures.awaitSuccess;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.net.HostAndPort;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.ShardState.Status;
+import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.valkey.NodeMonitor.Proof;
 import io.trimfan.store.valkey.ValkeyConnector.Timeouts;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -26,26 +31,78 @@ final class ValkeyNode implements AutoCloseable {
     private final ReconnectingConnection readConnection;
     private final ReconnectingConnection hedgeConnection;
     private final ReconnectingConnection writeConnection;
-    private final ReconnectingConnection replicaConnection;
-    private final ReplicationWaiter.LagTimer lagTimer = new ReplicationWaiter.LagTimer();
+    private final ValkeyConnector connector;
+    private final boolean rebuildable;
     private final ReadWindow readWindow = new ReadWindow();
-    private final Checkpoints checkpoints = new Checkpoints();
+    private final CommitHistory history = new CommitHistory();
     private final NodeMonitor monitor;
 
-    ValkeyNode(HostAndPort address, ValkeyTopology topology) {
-        this.address = address;
-        ValkeyConnector connector = topology.getConnector();
-        Timeouts readTimeouts = topology.isCluster() ? Timeouts.SHARD_READ : Timeouts.READ;
+    private ValkeyNode(StoreUri.Valkey uri, ValkeyConnector connector) {
+        this.connector = connector;
+        address = uri.addresses().getFirst();
+        rebuildable = uri.rebuildable();
         controlConnection = new ReconnectingConnection(() -> connector.openConnection(address, Timeouts.READ));
-        readConnection = new ReconnectingConnection(() -> connector.openConnection(address, readTimeouts));
+        readConnection = new ReconnectingConnection(() -> connector.openConnection(address, Timeouts.READ));
         hedgeConnection = new ReconnectingConnection(() -> connector.openConnection(address, Timeouts.READ));
         writeConnection = new ReconnectingConnection(() -> connector.openConnection(address, Timeouts.WRITE));
-        replicaConnection = new ReconnectingConnection(
-                () -> connector.openConnection(address, Timeouts.READ).thenApply(connection -> {
-                    var _ = connection.getCommands().readOnly();
-                    return connection;
-                }));
-        monitor = new NodeMonitor(this, topology);
+        monitor = new NodeMonitor(this);
+    }
+
+    /** Refuses a server that can never be read. One that is loading, a replica or regressed may become readable. */
+    static ValkeyNode open(StoreUri.Valkey uri) {
+        ValkeyConnector connector = new ValkeyConnector(uri);
+        try (ValkeyConnection seed = connector.connectSeed()) {
+            checkServer(uri, seed);
+        } catch (RuntimeException e) {
+            connector.close();
+            throw e;
+        }
+        ValkeyNode node = new ValkeyNode(uri, connector);
+        node.monitor.start();
+        awaitSuccess(node.monitor.requestPoll().thenCompose(_ -> node.connectForReads()), ReadLimiter.TIMEOUT);
+        return node;
+    }
+
+    private static void checkServer(StoreUri.Valkey uri, ValkeyConnection seed) {
+        ServerInfo info = seed.getInitialInfo();
+        if (info.isSentinel()) {
+            throw StoreUri.Valkey.createSentinelError();
+        }
+        if (info.isCluster()) {
+            throw invalidArgument(
+                    "the feature store at %s is a Cluster, which is no longer supported; start 'trimfan store', stop the"
+                            + " writers, run 'trimfan features copy --from OLD_URI --to NEW_URI', and move the roots to the"
+                            + " new URI one at a time",
+                    seed.getAddress());
+        }
+        if (uri.addresses().size() > 1) {
+            throw invalidArgument("the feature store at %s is not a cluster, expected one address", uri.addresses());
+        }
+        if (info.isPrimary() && !info.isLoading()) {
+            ValkeyRead.checkReadable(seed);
+        }
+    }
+
+    ValkeyConnector getConnector() {
+        return connector;
+    }
+
+    boolean isRebuildable() {
+        return rebuildable;
+    }
+
+    ShardState getState() {
+        Proof proof = monitor.getLatestProof();
+        return new ShardState(
+                address,
+                List.of(),
+                ValkeyFeedSource.createAllSlots(),
+                0,
+                proof.status(),
+                proof.getRunId(),
+                proof.generation(),
+                proof.requestNanos(),
+                proof.detail());
     }
 
     HostAndPort getAddress() {
@@ -61,8 +118,8 @@ final class ValkeyNode implements AutoCloseable {
         return monitor;
     }
 
-    ReplicationWaiter.LagTimer getLagTimer() {
-        return lagTimer;
+    CommitHistory getHistory() {
+        return history;
     }
 
     /** Returns the connection for everything but rows. */
@@ -70,16 +127,8 @@ final class ValkeyNode implements AutoCloseable {
         return controlConnection.getConnection();
     }
 
-    /** Returns a connection on which a cluster's replica answers for its primary. */
-    CompletableFuture<ValkeyConnection> getReplicaConnection() {
-        return replicaConnection.getConnection();
-    }
-
-    /** Opens the connections on which a server with the role in {@code info} is read. */
-    CompletableFuture<?> connectForReads(ServerInfo info) {
-        return info.isPrimary()
-                ? CompletableFuture.allOf(readConnection.getConnection(), hedgeConnection.getConnection())
-                : replicaConnection.getConnection();
+    CompletableFuture<Void> connectForReads() {
+        return CompletableFuture.allOf(readConnection.getConnection(), hedgeConnection.getConnection());
     }
 
     /** Returns a connection to whichever server has the address. */
@@ -127,8 +176,8 @@ final class ValkeyNode implements AutoCloseable {
         return proof.status() == Status.PROVEN && !proof.getRunId().equals(connection.getRunId());
     }
 
-    /** Reports a reply that contradicts the known topology. */
-    void invalidateView() {
+    /** Reports a reply that contradicts the latest proof. */
+    void requestPoll() {
         var _ = monitor.requestPoll();
     }
 
@@ -137,14 +186,11 @@ final class ValkeyNode implements AutoCloseable {
         controlConnection.disconnect();
     }
 
-    Checkpoints getCheckpoints() {
-        return checkpoints;
-    }
-
     @Override
     public void close() {
         monitor.close();
-        Stream.of(controlConnection, readConnection, hedgeConnection, writeConnection, replicaConnection)
+        Stream.of(controlConnection, readConnection, hedgeConnection, writeConnection)
                 .forEach(ReconnectingConnection::close);
+        connector.close();
     }
 }

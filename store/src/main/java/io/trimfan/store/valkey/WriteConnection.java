@@ -3,6 +3,7 @@ package io.trimfan.store.valkey;
 import static io.trimfan.store.backend.StoreFutures.awaitSuccess;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.lettuce.core.api.async.RedisAsyncCommands;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.backend.StoreFutures;
@@ -12,21 +13,20 @@ import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /** The connection of one commit, which waits for no reply after its timeout, or once the primary has been replaced. */
-record WriteConnection(ValkeyTopology topology, ValkeyNode node, ValkeyConnection connection, long startNanos) {
+record WriteConnection(ValkeyNode node, ValkeyConnection connection, long startNanos) {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration REPLACEMENT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
-    @CanIgnoreReturnValue
-    <T extends @Nullable Object> T awaitReply(CompletionStage<T> reply) {
-        awaitCompletion(reply.toCompletableFuture());
-        return StoreFutures.awaitResult(reply);
+    RedisAsyncCommands<byte[], byte[]> getCommands() {
+        return connection.getCommands();
     }
 
-    /** Returns once {@code reply} has succeeded or failed. */
-    void awaitCompletion(CompletableFuture<?> reply) {
+    @CanIgnoreReturnValue
+    <T extends @Nullable Object> T awaitReply(CompletionStage<T> command) {
+        CompletableFuture<T> reply = command.toCompletableFuture();
         while (!awaitSuccess(reply, REPLACEMENT_CHECK_INTERVAL) && !reply.isDone()) {
-            boolean replaced = isReplaced();
+            boolean replaced = node.hasOtherPrimary(connection);
             if (replaced || hasTimedOut()) {
                 connection.close();
                 throw createFailure(
@@ -35,10 +35,7 @@ record WriteConnection(ValkeyTopology topology, ValkeyNode node, ValkeyConnectio
                                 : "did not answer a write within %d s".formatted(TIMEOUT.toSeconds()));
             }
         }
-    }
-
-    boolean isReplaced() {
-        return topology.isReplaced(node, connection);
+        return StoreFutures.awaitResult(reply);
     }
 
     boolean hasTimedOut() {

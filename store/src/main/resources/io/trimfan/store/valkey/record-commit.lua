@@ -1,4 +1,4 @@
--- Counts a commit in a shard's history, and returns its epoch, its number and the shard's replica count.
+-- Counts a commit in a server's history, and returns its epoch, its number and the server's replica count.
 --
 -- KEYS[1]  the history: a hash with the commit count of each epoch, and the fields below
 -- ARGV[1]  the primary's replication ID. A restart or a promotion changes it, and so starts an epoch.
@@ -19,7 +19,6 @@ if id ~= ARGV[1] or lostEpoch > 0 then
   replicas = 0
   redis.call('HSET', key, 'epoch', epoch, 'replication_id', ARGV[1], 'replicas', 0)
 
-  -- A server that NodeGuard keeps closed denies HKEYS.
   local epochs, fields = {epoch}, redis.call('HGETALL', key)
   for i = 1, #fields, 2 do
     if tonumber(fields[i]) then

@@ -7,10 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Real server processes in cluster mode: three primaries, and replicas on request. */
+/** Real server processes in cluster mode: three primaries. */
 final class ValkeyCluster implements AutoCloseable {
-    static final int LAST_SLOT_OF_FIRST_SHARD = 5460;
-    static final int LAST_SLOT_OF_SECOND_SHARD = 10_922;
 
     private static final List<String> SLOT_RANGES = List.of("0 5460", "5461 10922", "10923 16383");
 
@@ -31,31 +29,8 @@ final class ValkeyCluster implements AutoCloseable {
         }
     }
 
-    List<ValkeyServer> getServers() {
-        return List.copyOf(servers);
-    }
-
     List<ValkeyServer> getPrimaries() {
         return List.copyOf(servers.subList(0, SLOT_RANGES.size()));
-    }
-
-    /** Returns once every server knows the replica, and the replica has the primary's data. */
-    ValkeyServer addReplica(ValkeyServer primary) throws IOException {
-        ValkeyServer replica = addServer();
-        String primaryId = primary.runCommand("CLUSTER MYID");
-        replica.waitForReply("CLUSTER REPLICATE " + primaryId, "+OK");
-        for (ValkeyServer server : servers) {
-            server.waitForReply("CLUSTER REPLICAS " + primaryId, "*1");
-        }
-        replica.waitUntilReplicated(primary);
-        return replica;
-    }
-
-    /** Makes the shard look like one of {@code trimfan store}, whose writes go on without a replica. */
-    void disableElections(ValkeyServer primary, ValkeyServer replica) throws IOException {
-        primary.runOkCommand("CONFIG SET cluster-replica-no-failover yes");
-        replica.runOkCommand("CONFIG SET cluster-replica-no-failover yes");
-        primary.waitUntilReplyContains("CLUSTER NODES", "slave,nofailover");
     }
 
     void waitUntilReady() {

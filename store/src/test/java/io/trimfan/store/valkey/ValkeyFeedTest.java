@@ -17,17 +17,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Both change feeds, on real servers. */
+/** The change feed, on real servers. */
 class ValkeyFeedTest {
-    /** A candidate on a cluster's first shard. */
-    private static final long ID = LongStream.range(0, 100)
-            .filter(id -> ValkeyKeys.getSlot(CANDIDATE, id) <= ValkeyCluster.LAST_SLOT_OF_FIRST_SHARD)
-            .findFirst()
-            .orElseThrow();
+    private static final long ID = 1;
 
     private final RecordingListener listener = new RecordingListener();
 
@@ -38,15 +31,11 @@ class ValkeyFeedTest {
     private ValkeyServer server;
 
     @AutoClose
-    private ValkeyCluster cluster;
-
-    @AutoClose
     private FeatureStore store;
 
-    @ParameterizedTest
-    @ValueSource(strings = {"tracking", "log"})
-    void everyWriteAndDeletionIsReportedBeforeTheProof(String kind) throws IOException {
-        long startNanos = subscribeToServer(kind);
+    @Test
+    void everyWriteAndDeletionIsReportedBeforeTheProof() throws IOException {
+        long startNanos = subscribeToServer();
         awaitResult(store.writeRows(CANDIDATE, createWrites(-5, 5005, createGroup("tags"))));
         awaitResult(store.deleteEntities(USER, new long[] {7}));
         listener.awaitCoverage(ID, startNanos);
@@ -56,33 +45,29 @@ class ValkeyFeedTest {
     }
 
     /** The script of the first release runs these two commands, and nothing else that writes. */
-    @ParameterizedTest
-    @CsvSource({"tracking, true", "log, false"})
-    void writerThatKnowsNothingOfTheFeedIsReportedOrLeavesAGap(String kind, boolean reported) throws IOException {
-        long startNanos = subscribeToServer(kind);
+    @Test
+    void writerThatKnowsNothingOfTheFeedIsReported() throws IOException {
+        long startNanos = subscribeToServer();
         server.runCommand("SET trimfan:user:7 row");
         server.runCommand("SET trimfan:user:not-an-id row");
         server.runCommand("DEL trimfan:user:7");
 
-        assertThat(listener.isCovered(ID, startNanos, listener.awaitProof(ID))).isEqualTo(reported);
-        assertThat(listener.getChangedIds(USER).contains(7L)).isEqualTo(reported);
+        assertThat(listener.isCovered(ID, startNanos, listener.awaitProof(ID))).isTrue();
+        assertThat(listener.getChangedIds(USER).contains(7L)).isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource({"tracking, false", "log, true"})
-    void onlyTheLogContinuesAfterItsOnlyConnectionIsLost(String kind, boolean covered) throws IOException {
-        long startNanos = subscribeToServer(kind);
+    @Test
+    void lostConnectionLeavesAGap() throws IOException {
+        long startNanos = subscribeToServer();
         server.runCommand("CLIENT KILL TYPE normal");
         writeRowWithRetries();
 
-        assertThat(listener.isCovered(ID, startNanos, listener.awaitProof(ID))).isEqualTo(covered);
-        assertThat(!covered || listener.getChangedIds(CANDIDATE).contains(ID)).isTrue();
+        assertThat(listener.isCovered(ID, startNanos, listener.awaitProof(ID))).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"tracking", "log"})
-    void flushAndRestartEachLeaveAGap(String kind) throws IOException {
-        long startNanos = subscribeToServer(kind);
+    @Test
+    void flushAndRestartEachLeaveAGap() throws IOException {
+        long startNanos = subscribeToServer();
         server.runCommand("FLUSHALL");
         long flushedNanos = listener.awaitProof(ID);
         assertThat(listener.isCovered(ID, startNanos, flushedNanos)).isFalse();
@@ -93,87 +78,20 @@ class ValkeyFeedTest {
                 .isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"tracking", "log"})
-    void replicaBridgesALostConnectionAndAFailover(String kind) throws IOException {
-        cluster = new ValkeyCluster(directory);
-        ValkeyServer primary = cluster.getPrimaries().getFirst();
-        ValkeyServer replica = cluster.addReplica(primary);
-        cluster.waitUntilReady();
-        long startNanos = subscribe(primary.getUri() + "?durability=rebuildable&change_feed=" + kind);
-        // By then the replica has reached a checkpoint too.
-        LongStream.range(0, 3).forEach(_ -> listener.awaitProof(ID));
-
-        primary.runCommand("CLIENT KILL TYPE normal");
-        writeRowWithRetries();
-        listener.awaitCoverage(ID, startNanos);
-        assertThat(listener.getChangedIds(CANDIDATE)).containsExactly(ID);
-        assertThat(listener.getRollbackCount()).isZero();
-
-        primary.killProcess();
-        replica.runCommand("CLUSTER FAILOVER TAKEOVER");
-        listener.awaitCoverage(ID, startNanos);
-        assertThat(listener.getRollbackCount()).isOne();
-    }
-
     @Test
-    void fullResynchronizationOfTheReplicaEndsItsProofs() throws IOException {
-        cluster = new ValkeyCluster(directory);
-        ValkeyServer primary = cluster.getPrimaries().getFirst();
-        ValkeyServer replica = cluster.addReplica(primary);
-        cluster.waitUntilReady();
-        long startNanos = subscribe(primary.getUri() + "?durability=rebuildable");
-        LongStream.range(0, 3).forEach(_ -> listener.awaitProof(ID));
+    void swappedDatabaseLeavesAGap() throws IOException {
+        long startNanos = subscribeToServer();
+        server.runOkCommand("SWAPDB 0 1");
 
-        // The primary restarts with a row that no subscription has reported, and its replica receives a snapshot.
-        primary.runCommand(
-                "EVAL \"redis.set_repl(redis.REPL_AOF) redis.call('SET', KEYS[1], 'row')\" 1 trimfan:candidate:" + ID);
-        primary.killProcess();
-        primary.startProcess();
-        replica.waitForReply("DBSIZE", ":1");
-        listener.awaitProof(ID);
         assertThat(listener.isCovered(ID, startNanos, listener.awaitProof(ID))).isFalse();
     }
 
     @Test
-    void migratingSlotIsNotProvenAndOtherSlotsAre() throws IOException {
-        cluster = new ValkeyCluster(directory);
-        cluster.waitUntilReady();
-        ValkeyServer source = cluster.getPrimaries().get(0);
-        ValkeyServer target = cluster.getPrimaries().get(1);
-        long neighborId = LongStream.range(ID + 1, 100)
-                .filter(id -> ValkeyKeys.getSlot(CANDIDATE, id) <= ValkeyCluster.LAST_SLOT_OF_FIRST_SHARD)
-                .findFirst()
-                .orElseThrow();
-        long startNanos = subscribe(source.getUri());
-
-        String setSlot = "CLUSTER SETSLOT " + ValkeyKeys.getSlot(CANDIDATE, ID);
-        target.runCommand(setSlot + " IMPORTING " + source.runCommand("CLUSTER MYID"));
-        source.runCommand(setSlot + " MIGRATING " + target.runCommand("CLUSTER MYID"));
-        long migratingNanos = listener.awaitProof(neighborId);
-        assertThat(listener.isCovered(ID, startNanos, migratingNanos)).isFalse();
-
-        target.runCommand(setSlot + " NODE " + target.runCommand("CLUSTER MYID"));
-        source.runCommand(setSlot + " NODE " + target.runCommand("CLUSTER MYID"));
-        long movedNanos = listener.awaitProof(ID);
-        writeRowWithRetries();
-        listener.awaitCoverage(ID, movedNanos);
-        assertThat(listener.getChangedIds(CANDIDATE)).containsExactly(ID);
-        listener.awaitCoverage(neighborId, startNanos);
-    }
-
-    @Test
-    void serverWithoutResp3ProvesNothing() throws IOException {
+    void serverThatCannotBeReadIsRefusedByName() throws IOException {
         server = new ValkeyServer(directory, "--rename-command", "HELLO", "");
-        store = FeatureStore.open(server.getUri());
-        store.subscribe(listener);
-        long startNanos = System.nanoTime();
 
-        // Each attempt subscribes anew, where a subscription that was accepted would stay open.
-        await().atMost(ValkeyServer.TIMEOUT)
-                .until(() -> server.runCommand("INFO commandstats")
-                        .matches("(?s).*client\\|tracking:calls=([3-9]|\\d\\d).*"));
-        assertThat(listener.isCovered(ID, startNanos, startNanos + 1)).isFalse();
+        assertThatThrownBy(() -> FeatureStore.open(server.getUri()))
+                .hasMessageContainingAll("127.0.0.1:" + server.getPort(), "cannot be read", "HELLO");
     }
 
     @Test
@@ -183,12 +101,12 @@ class ValkeyFeedTest {
 
         assertThat(store.subscribe(listener)).isFalse();
         assertThatThrownBy(() -> FeatureStore.open(server.getUri() + "?change_feed=on"))
-                .hasMessageContaining("change_feed=on, expected tracking, log or off");
+                .hasMessageContaining("change_feed=on, expected tracking or off");
     }
 
-    private long subscribeToServer(String kind) throws IOException {
+    private long subscribeToServer() throws IOException {
         server = new ValkeyServer(directory);
-        return subscribe(server.getUri() + "?change_feed=" + kind);
+        return subscribe(server.getUri());
     }
 
     private long subscribe(String uri) {

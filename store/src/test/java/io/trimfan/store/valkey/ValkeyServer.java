@@ -159,14 +159,6 @@ public final class ValkeyServer implements AutoCloseable {
         await().atMost(TIMEOUT).until(() -> runCommand(inlineCommand), reply -> reply.startsWith(expectedPrefix));
     }
 
-    void waitUntilReplicated(ValkeyServer primary) {
-        await().atMost(TIMEOUT).until(() -> readReplicationInfo().hasReached(primary.readReplicationInfo()));
-    }
-
-    ServerInfo readReplicationInfo() throws IOException {
-        return ServerInfo.parse(runCommand("INFO replication"));
-    }
-
     @Override
     public void close() {
         killProcess();

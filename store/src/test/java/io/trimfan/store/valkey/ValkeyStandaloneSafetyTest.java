@@ -212,9 +212,7 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
             waitForRevision(1, revision);
         }
 
-        String tag = ValkeyKeys.getHashTag(store.getShardStates().getFirst().anchorSlot());
-        assertThat(primary.runCommand("HLEN trimfan:history:v1:" + tag)).isEqualTo(":20");
-        primary.waitForReply("ZCARD trimfan:witness:v1:" + tag, ":8");
+        assertThat(primary.runCommand("HLEN trimfan:history:v1:{379}")).isEqualTo(":20");
     }
 
     @Test

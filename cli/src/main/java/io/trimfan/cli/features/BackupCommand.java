@@ -1,0 +1,29 @@
+package io.trimfan.cli.features;
+
+import io.trimfan.cli.OutputOption;
+import io.trimfan.store.transfer.EntityCounts;
+import io.trimfan.store.transfer.StoreTransfer;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code trimfan features backup}. */
+@Command(name = "backup", description = "Save every row of a running feature store.")
+final class BackupCommand implements Runnable {
+    @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory.")
+    private Path directory;
+
+    @Mixin
+    private StoreSelection store;
+
+    @Mixin
+    private OutputOption output;
+
+    @Override
+    public void run() {
+        EntityCounts counts = StoreTransfer.createBackup(
+                store.getUri(), directory, store.getCluster().loadCredentials());
+        output.printResult(counts, () -> output.printLine("Saved and verified %s.", counts));
+    }
+}

@@ -1,0 +1,36 @@
+package io.trimfan.cli.features;
+
+import io.trimfan.cli.ClusterOption;
+import io.trimfan.cli.OutputOption;
+import io.trimfan.store.transfer.EntityCounts;
+import io.trimfan.store.transfer.StoreTransfer;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code trimfan features copy}. */
+@Command(name = "copy", description = "Fill an empty feature store from another, whose writers are stopped.")
+final class CopyCommand implements Runnable {
+    @Option(
+            names = "--from",
+            required = true,
+            paramLabel = "URI",
+            description = "Any store, or a Valkey or Redis Cluster.")
+    private String sourceUri;
+
+    @Option(names = "--to", required = true, paramLabel = "URI", description = "An empty store.")
+    private String targetUri;
+
+    @Mixin
+    private ClusterOption cluster;
+
+    @Mixin
+    private OutputOption output;
+
+    @Override
+    public void run() {
+        EntityCounts counts = StoreTransfer.copyStores(List.of(sourceUri), targetUri, cluster.loadCredentials());
+        output.printResult(counts, () -> output.printLine("Copied and verified %s.", counts));
+    }
+}

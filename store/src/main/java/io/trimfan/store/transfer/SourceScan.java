@@ -1,0 +1,74 @@
+package io.trimfan.store.transfer;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.node.Credentials;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.StoreScan;
+import io.trimfan.store.backend.StoreUri;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.replicated.ReplicatedUri;
+import io.trimfan.store.valkey.ValkeyScan;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A scan of several stores in turn, each of which may be a Valkey or Redis Cluster. It owns their connections. */
+final class SourceScan implements StoreScan {
+    private final List<FeatureStore> stores = new ArrayList<>();
+    private final List<StoreScan> scans = new ArrayList<>();
+    private int scanIndex;
+
+    private SourceScan() {}
+
+    static SourceScan open(List<String> uris, Credentials credentials) {
+        SourceScan source = new SourceScan();
+        try {
+            uris.forEach(uri -> source.scans.add(source.openScan(uri, credentials)));
+            return source;
+        } catch (RuntimeException e) {
+            source.close();
+            throw e;
+        }
+    }
+
+    private StoreScan openScan(String uri, Credentials credentials) {
+        StoreUri location = uri.startsWith(ReplicatedUri.PREFIX) ? null : StoreUri.parse(uri);
+        if (location instanceof StoreUri.Sqlite sqlite && !Files.exists(sqlite.file())) {
+            throw invalidArgument("the SQLite feature store %s does not exist", sqlite.file());
+        }
+        Optional<StoreScan> clusterScan =
+                location instanceof StoreUri.Valkey valkey ? ValkeyScan.openCluster(valkey) : Optional.empty();
+        return clusterScan.orElseGet(() -> {
+            stores.add(FeatureStore.open(uri, credentials));
+            return stores.getLast().openScan();
+        });
+    }
+
+    @Override
+    public List<GroupLayout> readLayouts() {
+        return scans.stream()
+                .flatMap(scan -> scan.readLayouts().stream())
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public List<EntityChange> readEntities() {
+        for (; scanIndex < scans.size(); scanIndex++) {
+            List<EntityChange> page = scans.get(scanIndex).readEntities();
+            if (!page.isEmpty()) {
+                return page;
+            }
+        }
+        return List.of();
+    }
+
+    @Override
+    public void close() {
+        scans.forEach(StoreScan::close);
+        stores.forEach(FeatureStore::close);
+    }
+}

@@ -1,0 +1,148 @@
+package io.trimfan.store.transfer;
+
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.node.Credentials;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.StoreScan;
+import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.change.ChangeRule;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.change.StoredEntity;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Moves every entity with its revision, event times and expiry, and verifies the result. All methods block. */
+public final class StoreTransfer {
+    private static final int MAX_PENDING_PAGES = 12;
+
+    /** Covers the difference between the clocks of this machine and of the stores. */
+    private static final Duration HORIZON_MARGIN = Duration.ofMinutes(1);
+
+    private StoreTransfer() {}
+
+    /** Saves a store, which may be taking writes, in a new or empty directory. */
+    public static EntityCounts createBackup(String uri, Path directory, Credentials credentials) {
+        try (StoreScan scan = SourceScan.open(List.of(uri), credentials)) {
+            return new BackupDirectory(directory).writeBackup(scan, written -> computeDigest(written, 0));
+        } catch (IOException | UncheckedIOException e) {
+            throw new TrimfanException(Code.UNAVAILABLE, e, "cannot write the backup %s: %s", directory, e);
+        }
+    }
+
+    /** Fills an empty store from a backup. It writes nothing unless the whole backup is intact. */
+    public static EntityCounts restoreBackup(Path directory, String uri, Credentials credentials) {
+        BackupDirectory backup = new BackupDirectory(directory);
+        try {
+            backup.verifyBackup();
+            return fillStore(backup::openScan, uri, credentials);
+        } catch (IOException | UncheckedIOException e) {
+            throw new TrimfanException(Code.DATA_LOSS, e, "cannot read the backup %s: %s", directory, e);
+        }
+    }
+
+    /** Fills an empty store from others, no two of which have the same entity. Fails if they change meanwhile. */
+    public static EntityCounts copyStores(List<String> sourceUris, String targetUri, Credentials credentials) {
+        return fillStore(() -> SourceScan.open(sourceUris, credentials), targetUri, credentials);
+    }
+
+    static EntityCounts fillStore(Supplier<StoreScan> source, String targetUri, Credentials credentials) {
+        try (FeatureStore target = FeatureStore.open(targetUri, credentials)) {
+            checkEmpty(target, targetUri);
+            long startMillis = System.currentTimeMillis();
+            EntityCounts counts;
+            try (StoreScan scan = source.get()) {
+                counts = importEntities(scan, target);
+            }
+            // Both stores keep expiring rows, so they are compared as they will be at a time after both scans.
+            long endMillis = System.currentTimeMillis();
+            long horizonMillis = endMillis + 4 * (endMillis - startMillis) + HORIZON_MARGIN.toMillis();
+            // The source is read last, so that a change during the target's scan is noticed too.
+            if (computeDigest(target::openScan, horizonMillis) != computeDigest(source, horizonMillis)) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "%s differs from its source, so the source changed meanwhile or another client wrote to the"
+                                + " target; stop all writers, and repeat this with a new, empty target",
+                        targetUri);
+            }
+            return counts;
+        }
+    }
+
+    private static void checkEmpty(FeatureStore target, String uri) {
+        try (StoreScan scan = target.openScan()) {
+            if (!scan.readEntities().isEmpty()) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "the feature store %s is not empty: it has rows or remembers deletions; use a new store",
+                        uri);
+            }
+        }
+    }
+
+    private static EntityCounts importEntities(StoreScan scan, FeatureStore target) {
+        List<GroupLayout> layouts = scan.readLayouts();
+        Queue<CompletableFuture<?>> pendingImports = new ArrayDeque<>();
+        EntityCounts counts = EntityCounts.drainScan(scan, page -> {
+            if (pendingImports.size() == MAX_PENDING_PAGES) {
+                awaitResult(pendingImports.remove());
+            }
+            pendingImports.add(target.importEntities(layouts, page));
+        });
+        pendingImports.forEach(StoreFutures::awaitResult);
+        return counts;
+    }
+
+    private static long computeDigest(Supplier<StoreScan> store, long timeMillis) {
+        try (StoreScan scan = store.get()) {
+            return computeDigest(scan, timeMillis);
+        }
+    }
+
+    /** Decodes every entity, and returns a hash, independent of their order, of what remains at {@code timeMillis}. */
+    @CanIgnoreReturnValue
+    private static long computeDigest(StoreScan scan, long timeMillis) {
+        ChangeRule rule = new ChangeRule(Maps.uniqueIndex(Set.copyOf(scan.readLayouts()), GroupLayout::getId)::get);
+        long digest = 0;
+        for (List<EntityChange> page = scan.readEntities(); !page.isEmpty(); page = scan.readEntities()) {
+            digest += page.stream()
+                    .mapToLong(entity -> hashEntity(entity, rule, timeMillis))
+                    .sum();
+        }
+        return digest;
+    }
+
+    private static long hashEntity(EntityChange entity, ChangeRule rule, long timeMillis) {
+        try {
+            StoredEntity remainder = rule.applyChange(
+                            entity.content(), EntityChange.ofExpiry(entity.scope(), entity.id()), timeMillis)
+                    .entity();
+            return remainder.isAbsent()
+                    ? 0
+                    : Hashing.murmur3_128()
+                            .newHasher()
+                            .putBoolean(entity.scope() == Scope.USER)
+                            .putLong(entity.id())
+                            .putBytes(remainder.encode())
+                            .hash()
+                            .asLong();
+        } catch (TrimfanException e) {
+            throw new TrimfanException(e.getCode(), e, "%s id=%d: %s", entity.scope(), entity.id(), e.getMessage());
+        }
+    }
+}

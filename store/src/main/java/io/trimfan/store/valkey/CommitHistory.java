@@ -1,0 +1,113 @@
+package io.trimfan.store.valkey;
+
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static io.trimfan.store.valkey.ValkeyKeys.encodeText;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.lettuce.core.ScoredValue;
+import io.lettuce.core.ScriptOutputType;
+import io.lettuce.core.ZAddArgs;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionStage;
+
+/**
+ * Detects a server that has lost writes. The server counts its commits among its rows, so the count follows them through
+ * replication and backups, and this process remembers the counts that it has seen. See record-commit.lua. Thread-safe.
+ */
+final class CommitHistory {
+    private static final byte[] SCRIPT = LuaScripts.loadScript("record-commit.lua");
+    private static final int MAX_EPOCH_COUNT = 8;
+
+    /**
+     * @param lostEpoch the latest epoch of which the server lacks a commit, or 0
+     * @param floor changes when an operator accepts a restore
+     */
+    record Comparison(long lostEpoch, long floor) {}
+
+    /** An epoch is one term of one primary, as its start time in microseconds. */
+    @GuardedBy("this")
+    private final NavigableMap<Long, Long> commitCountsByEpoch = new TreeMap<>();
+
+    /**
+     * Counts a commit of everything that was sent on {@code connection}. A positive {@code lostEpoch} gives up the commits up
+     * to that epoch. Returns the epoch, its commit count, and the most replicas that were online at any of its commits.
+     */
+    static CompletionStage<List<Long>> recordCommit(ValkeyConnection connection, ServerInfo primary, long lostEpoch) {
+        return connection
+                .getCommands()
+                .eval(
+                        SCRIPT,
+                        ScriptOutputType.MULTI,
+                        new byte[][] {ValkeyKeys.HISTORY},
+                        encodeText(primary.getReplicationId()),
+                        encodeText(primary.getOnlineReplicaCount()),
+                        encodeText(lostEpoch));
+    }
+
+    static CompletionStage<Boolean> forgetReplicas(ValkeyConnection connection) {
+        return connection.getCommands().hset(ValkeyKeys.HISTORY, encodeText("replicas"), encodeText(0));
+    }
+
+    synchronized void rememberCommits(long epoch, long commitCount) {
+        commitCountsByEpoch.merge(epoch, commitCount, Math::max);
+        if (commitCountsByEpoch.size() > MAX_EPOCH_COUNT) {
+            commitCountsByEpoch.pollFirstEntry();
+        }
+    }
+
+    private synchronized Map<Long, Long> copyCommitCounts() {
+        return new TreeMap<>(commitCountsByEpoch);
+    }
+
+    /** Blocks. It notes what is missing on the server itself, for the processes that start later. */
+    Comparison compareWithServer(ValkeyConnection connection) {
+        var commands = connection.getCommands();
+        for (ScoredValue<byte[]> missing : awaitResult(commands.zrangeWithScores(ValkeyKeys.MISSING_COMMITS, 0, -1))) {
+            rememberCommits(Long.parseLong(new String(missing.getValue(), US_ASCII)), (long) missing.getScore());
+        }
+        Map<Long, Long> requiredCounts = copyCommitCounts();
+        Map<String, String> fields = new HashMap<>();
+        awaitResult(commands.hgetall(ValkeyKeys.HISTORY))
+                .forEach((name, value) -> fields.put(new String(name, US_ASCII), new String(value, US_ASCII)));
+        long floor = parseField(fields, "floor");
+        long lostEpoch = 0;
+        for (var required : requiredCounts.entrySet()) {
+            if (required.getKey() >= floor && required.getValue() > parseField(fields, required.getKey())) {
+                lostEpoch = required.getKey();
+                awaitResult(commands.zadd(
+                        ValkeyKeys.MISSING_COMMITS,
+                        ZAddArgs.Builder.gt(),
+                        required.getValue().doubleValue(),
+                        encodeText(lostEpoch)));
+            }
+        }
+        // The latest commit may still be on its way to the replicas, and a failover may then discard it.
+        long epoch = parseField(fields, "epoch");
+        rememberCommits(
+                epoch,
+                parseField(fields, "replicas") == 0 ? parseField(fields, epoch) : parseReplicatedCount(fields, epoch));
+        return new Comparison(lostEpoch, floor);
+    }
+
+    /** Tells the other processes that every replica has a commit. */
+    static CompletionStage<Boolean> recordReplication(ValkeyConnection connection, long epoch, long commitCount) {
+        return connection
+                .getCommands()
+                .hset(ValkeyKeys.HISTORY, encodeText("replicated"), encodeText(epoch + ":" + commitCount));
+    }
+
+    private static long parseReplicatedCount(Map<String, String> fields, long epoch) {
+        String prefix = epoch + ":";
+        String commit = fields.getOrDefault("replicated", "");
+        return commit.startsWith(prefix) ? Long.parseLong(commit.substring(prefix.length())) : 0;
+    }
+
+    private static long parseField(Map<String, String> fields, Object name) {
+        return Long.parseLong(fields.getOrDefault(name.toString(), "0"));
+    }
+}
