@@ -2,9 +2,6 @@
 # This file has never been built by a container engine; docs/operations.md says what was checked.
 FROM eclipse-temurin:25-jdk
 
-# The server that `trimfan store` runs.
-RUN apt-get update && apt-get install -y --no-install-recommends redis-server && rm -rf /var/lib/apt/lists/*
-
 COPY lib /usr/local/trimfan/lib
 COPY jvm /usr/local/trimfan/jvm
 COPY bin /usr/local/trimfan/bin

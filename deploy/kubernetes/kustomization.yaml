@@ -1,4 +1,4 @@
-# Three registry members, six store nodes, two roots and two partitions. docs/operations.md gives the steps, and says what was checked.
+# Three registry members, three store nodes, two roots and two partitions. docs/operations.md gives the steps, and says what was checked.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources:
@@ -14,7 +14,7 @@ configMapGenerator:
   - name: trimfan
     literals:
       - TRIMFAN_REGISTRY=registry-1.registry:2181,registry-2.registry:2181,registry-3.registry:2181
-      - TRIMFAN_FEATURE_STORE=valkey://store-1.store:6379,store-3.store:6379,store-5.store:6379
+      - TRIMFAN_FEATURE_STORE=trimfan://feature-store-1.feature-store:7400,feature-store-2.feature-store:7400,feature-store-3.feature-store:7400
       - TRIMFAN_HOST=0.0.0.0
       - TRIMFAN_CREDENTIALS=/etc/trimfan/credentials.json
 patches:

@@ -32,8 +32,8 @@ spec:
           image: trimfan
           args: [root, --id=$(POD_NAME), --port=8080, --advertise=$(POD_IP), --threads=4, --cache-megabytes=1024]
           env:
-            - name: TRIMFAN_FEATURE_STORE_PASSWORD
-              valueFrom: {secretKeyRef: {name: trimfan, key: store-password}}
+            # A fixed heap of 1 GB and twice the cache. A heap that grows under load takes page faults on the request path.
+            - {name: TRIMFAN_ROOT_JAVA_OPTIONS, value: -Xms3g -Xmx3g}
           ports:
             - {name: http, containerPort: 8080}
           # No CPU limit: throttling pauses a process for most of a 120 ms deadline.

@@ -1,28 +1,30 @@
 apiVersion: v1
 kind: Service
 metadata:
-  name: store
+  name: feature-store
 spec:
   clusterIP: None
   # Nodes must find each other before any of them is ready.
   publishNotReadyAddresses: true
-  selector: {app.kubernetes.io/component: store}
+  selector: {app.kubernetes.io/component: feature-store}
   ports:
-    - {name: client, port: 6379}
+    - {name: client, port: 7400}
 ---
-# Three shards with one replica each.
+# One shard of three voters. For more shards, list three members each before the first start.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: store
+  name: feature-store
 spec:
-  serviceName: store
-  replicas: 6
+  serviceName: feature-store
+  replicas: 3
   ordinals: {start: 1}
-  # Each node waits for a majority of the others.
+  # A voter that starts waits for both other voters of its shard.
   podManagementPolicy: Parallel
+  # Readiness is about reads. This gives a restarted node time to vote again before the next one stops.
+  minReadySeconds: 10
   selector:
-    matchLabels: &labels {app.kubernetes.io/component: store}
+    matchLabels: &labels {app.kubernetes.io/component: feature-store}
   template:
     metadata:
       labels: *labels
@@ -38,27 +40,22 @@ spec:
           args:
             - store
             - --id=$(POD_INDEX)
-            - --members=store-1.store:6379,store-2.store:6379,store-3.store:6379,store-4.store:6379,store-5.store:6379,store-6.store:6379
-            - --replicas=1
+            - --members=feature-store-1.feature-store:7400,feature-store-2.feature-store:7400,feature-store-3.feature-store:7400
             - --data-directory=/var/lib/trimfan/store
-            # Half of the memory, because a replica's synchronization forks the server. A full store refuses writes.
-            - --server-option=maxmemory 4gb
+            - --cache-megabytes=2048
           env:
             - name: POD_INDEX
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
-            - name: TRIMFAN_FEATURE_STORE_PASSWORD
-              valueFrom: {secretKeyRef: {name: trimfan, key: store-password}}
           ports:
-            - {name: http, containerPort: 6381}
+            - {name: http, containerPort: 7402}
           resources:
             requests: {cpu: 2, memory: 8Gi}
             limits: {memory: 8Gi}
           volumeMounts:
             - {name: data, mountPath: /var/lib/trimfan}
       volumes:
-        # A store node reads only the TLS section.
         - name: credentials
-          secret: {secretName: trimfan, defaultMode: 0440, items: [{key: score.json, path: credentials.json}]}
+          secret: {secretName: trimfan, defaultMode: 0440, items: [{key: admin.json, path: credentials.json}]}
   volumeClaimTemplates:
     - metadata:
         name: data
@@ -70,8 +67,8 @@ spec:
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
-  name: store
+  name: feature-store
 spec:
   maxUnavailable: 1
   selector:
-    matchLabels: {app.kubernetes.io/component: store}
+    matchLabels: {app.kubernetes.io/component: feature-store}

@@ -26,6 +26,14 @@ tests:
         values: 0+0x10
       - series: trimfan_root_store_shards{instance="r0",state="regressed"}
         values: 0+0x10
+      - series: trimfan_store_writable{instance="store-1",shard="0"}
+        values: 1+0x10
+      - series: trimfan_store_healthy_voters{instance="store-1",shard="0"}
+        values: 3+0x10
+      - series: trimfan_store_voters{instance="store-1",shard="0"}
+        values: 3+0x10
+      - series: trimfan_store_vote_guard_waiting{instance="store-1",shard="0"}
+        values: 0+0x10
       - series: trimfan_registry_serving{instance="registry-1"}
         values: 1+0x10
       - series: trimfan_leaf_protocol_errors_total{instance="p0-0"}
@@ -43,7 +51,7 @@ tests:
         eval_time: 10m
         exp_samples: []
 
-  # Above every threshold, each of the eleven alerts fires.
+  # Above every threshold, each alert fires.
   - interval: 1m
     input_series:
       - series: trimfan_root_responses_total{instance="r0"}
@@ -68,6 +76,14 @@ tests:
         values: 1+0x10
       - series: trimfan_root_feed_proven_ratio{instance="r0"}
         values: 0.94+0x10
+      - series: trimfan_store_writable{instance="store-1",shard="0"}
+        values: 0+0x10
+      - series: trimfan_store_healthy_voters{instance="store-1",shard="0"}
+        values: 2+0x10
+      - series: trimfan_store_voters{instance="store-1",shard="0"}
+        values: 3+0x10
+      - series: trimfan_store_vote_guard_waiting{instance="store-1",shard="0"}
+        values: 1+0x10
       - series: trimfan_registry_serving{instance="registry-1"}
         values: 0+0x10
       - series: trimfan_leaf_protocol_errors_total{instance="p0-0"}
@@ -84,4 +100,4 @@ tests:
       - expr: count(group by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
         exp_samples:
-          - {labels: '{}', value: 12}
+          - {labels: '{}', value: 15}

@@ -72,7 +72,29 @@ groups:
         annotations:
           summary: A root has no healthy replica of a partition.
 
-      # A primary that restarts with an old disk is regressed for a moment, until its replica takes over.
+      - alert: TrimfanStoreUnwritable
+        expr: max by (shard) (trimfan_store_writable) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} of the feature store accepts no writes."
+
+      # Only a shard's leader counts the healthy voters.
+      - alert: TrimfanStoreLostRedundancy
+        expr: max by (shard) (trimfan_store_healthy_voters) < max by (shard) (trimfan_store_voters)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} of the feature store lacks a voter. Restarting another one would stop it."
+
+      - alert: TrimfanStoreVoteGuardWaiting
+        expr: trimfan_store_vote_guard_waiting == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote until it has reached both other voters of its shard."
+
+      # Only a Valkey or Redis server can be regressed, after it restarts with old data.
       - alert: TrimfanStoreLostWrites
         expr: max(trimfan_root_store_shards{state="regressed"}) > 0
         for: 30s

@@ -13,14 +13,15 @@ import java.util.List;
 
 /** The files of a local cluster: {@code cluster.yaml}, {@code logs/}, and {@code state/}, which only its owner reads. */
 record ClusterDirectory(Path path) {
-    private static final int FORMAT_VERSION = 1;
+    /** Version 2 adds the replicated feature store. */
+    private static final int FORMAT_VERSION = 2;
 
-    /** What a later command needs to find or restart the nodes. Written once. */
+    /** What a later command needs to find or restart the nodes. */
     record Manifest(int formatVersion, ClusterSpec spec, List<Node> nodes) {
         Manifest {
-            if (formatVersion != FORMAT_VERSION) {
+            if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
                 throw TrimfanException.invalidArgument(
-                        "format_version is %d, expected %d", formatVersion, FORMAT_VERSION);
+                        "format_version is %d, expected 1 to %d", formatVersion, FORMAT_VERSION);
             }
         }
     }
@@ -80,8 +81,13 @@ record ClusterDirectory(Path path) {
         return getStateDirectory().resolve("secrets");
     }
 
-    Path getDataDirectory(String nodeId) {
-        return getStateDirectory().resolve(nodeId);
+    Path getDataDirectory(Node node) {
+        return (node.role() == NodeRole.FEATURE_STORE ? getStoreDirectory() : getStateDirectory()).resolve(node.id());
+    }
+
+    /** Returns the parent of the store nodes' data directories. */
+    Path getStoreDirectory() {
+        return getStateDirectory().resolve("feature-store");
     }
 
     Path getLogFile(String nodeId) {
@@ -96,7 +102,7 @@ record ClusterDirectory(Path path) {
         return getStateDirectory().resolve("nodes.yaml");
     }
 
-    private Path getStateDirectory() {
+    Path getStateDirectory() {
         return path.resolve("state");
     }
 }

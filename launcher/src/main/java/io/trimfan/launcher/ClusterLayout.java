@@ -3,26 +3,51 @@ package io.trimfan.launcher;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.net.HostAndPort;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's nodes, and the addresses at which they reach each other. */
 record ClusterLayout(ClusterSpec spec, List<Node> nodes, Set<ProxiedLink> proxiedLinks) {
+    /** Reads the layout that an earlier process wrote, perhaps at another path. Its nodes are detached. */
+    static ClusterLayout read(Path directory) {
+        ClusterDirectory.Manifest manifest = new ClusterDirectory(directory).readManifest();
+        ClusterSpec spec = manifest.spec().copyWith(directory, manifest.spec().featureStore(), /* detached= */ true);
+        return new ClusterLayout(spec, manifest.nodes(), Set.of());
+    }
+
     static ClusterLayout allocatePorts(ClusterSpec spec, Set<ProxiedLink> proxiedLinks, PortAllocator ports) {
         List<Node> nodes = new ArrayList<>();
         for (NodeRole role : List.of(NodeRole.REGISTRY, NodeRole.FEATURE_STORE, NodeRole.ROOT)) {
-            spec.listNodeIds(role).forEach(id -> nodes.add(allocateNode(id, role, null, ports)));
+            spec.listNodeIds(role).forEach(id -> nodes.add(allocateNode(id, role, null, ports::allocatePort)));
         }
         for (String partition : spec.listPartitions()) {
-            spec.listLeafIds(partition).forEach(id -> nodes.add(allocateNode(id, NodeRole.LEAF, partition, ports)));
+            spec.listLeafIds(partition)
+                    .forEach(id -> nodes.add(allocateNode(id, NodeRole.LEAF, partition, ports::allocatePort)));
         }
         return new ClusterLayout(spec, List.copyOf(nodes), Set.copyOf(proxiedLinks));
     }
 
-    private static Node allocateNode(String id, NodeRole role, @Nullable String partition, PortAllocator ports) {
+    /** Returns the layout with {@code newSpec}, and new nodes for its feature store. */
+    ClusterLayout replaceStore(ClusterSpec newSpec, PortAllocator ports) {
+        List<Node> newNodes = new ArrayList<>(nodes);
+        newNodes.removeAll(getNodes(NodeRole.FEATURE_STORE));
+        // The ports of a stopped cluster are free, but taken.
+        Iterator<Integer> unusedPorts = Stream.generate(ports::allocatePort)
+                .filter(port -> nodes.stream().noneMatch(node -> node.ports().contains(port)))
+                .iterator();
+        for (String id : newSpec.listNodeIds(NodeRole.FEATURE_STORE)) {
+            newNodes.add(allocateNode(id, NodeRole.FEATURE_STORE, null, unusedPorts::next));
+        }
+        return new ClusterLayout(newSpec, List.copyOf(newNodes), proxiedLinks);
+    }
+
+    private static Node allocateNode(String id, NodeRole role, @Nullable String partition, Supplier<Integer> ports) {
         int portCount = switch (role) {
             case ROOT -> 1;
             case LEAF -> 2;
@@ -30,10 +55,7 @@ record ClusterLayout(ClusterSpec spec, List<Node> nodes, Set<ProxiedLink> proxie
             case REGISTRY -> 4;
         };
         return new Node(
-                id,
-                role,
-                partition,
-                Stream.generate(ports::allocatePort).limit(portCount).toList());
+                id, role, partition, Stream.generate(ports).limit(portCount).toList());
     }
 
     ClusterDirectory getDirectory() {

@@ -15,12 +15,11 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.Base64;
 import java.util.List;
-import java.util.UUID;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The generated tokens, store password and self-signed certificate that all nodes of a local cluster share. */
+/** The generated tokens and self-signed certificate that all nodes of a local cluster share. */
 record ClusterSecrets(Path directory, Security security) {
     private static final String KEY_ALIAS = "trimfan";
     // keytool requires a password. The key store is temporary, and its directory's permissions protect it.
@@ -31,14 +30,9 @@ record ClusterSecrets(Path directory, Security security) {
         return security == Security.NONE ? null : directory.resolve("credentials.json");
     }
 
-    @Nullable
-    TlsFiles findTlsFiles() {
+    private @Nullable TlsFiles findTlsFiles() {
         Path certificate = directory.resolve("certificate.pem");
         return security == Security.TLS ? new TlsFiles(certificate, directory.resolve("key.pem"), certificate) : null;
-    }
-
-    Path getStorePasswordFile() {
-        return directory.resolve("store-password");
     }
 
     /** Writes the files. The certificate is valid for the loopback addresses in use and for {@code hostNames}. */
@@ -54,7 +48,6 @@ record ClusterSecrets(Path directory, Security security) {
                 generateKeyPair(tls, hostNames);
             }
             Credentials.generate(tls).save(credentialsFile);
-            writeSecret(getStorePasswordFile(), UUID.randomUUID().toString());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (GeneralSecurityException e) {

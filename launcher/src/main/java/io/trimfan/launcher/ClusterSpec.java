@@ -1,6 +1,7 @@
 package io.trimfan.launcher;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import java.nio.file.Path;
@@ -66,7 +67,7 @@ public record ClusterSpec(
         return switch (role) {
             case REGISTRY -> generateNames("registry-", 1, REGISTRY_MEMBER_COUNT);
             case FEATURE_STORE ->
-                generateNames("store-", 0, featureStore instanceof StoreSpec.Valkey valkey ? valkey.countNodes() : 0);
+                generateNames("store-", 1, featureStore instanceof StoreSpec.Replicated store ? store.countNodes() : 0);
             case LEAF ->
                 listPartitions().stream()
                         .flatMap(partition -> listLeafIds(partition).stream())
@@ -75,10 +76,17 @@ public record ClusterSpec(
         };
     }
 
-    /** Returns the specification of the same cluster, found later in {@code currentDirectory} by another process. */
-    ClusterSpec toReopened(Path currentDirectory) {
+    /** Returns the IDs of each store shard's voters. */
+    public List<List<String>> listVoterIdsByShard() {
+        int voterCount = featureStore instanceof StoreSpec.Replicated store ? store.countVoters() : 0;
+        return Lists.partition(
+                listNodeIds(NodeRole.FEATURE_STORE).subList(0, voterCount), StoreSpec.Replicated.VOTERS_PER_SHARD);
+    }
+
+    /** Returns a copy in which the given components are replaced. */
+    ClusterSpec copyWith(Path directory, StoreSpec featureStore, boolean detached) {
         return new ClusterSpec(
-                currentDirectory,
+                directory,
                 partitionCount,
                 replicaCount,
                 rootCount,
@@ -86,7 +94,7 @@ public record ClusterSpec(
                 cacheMegabytes,
                 security,
                 arguments,
-                true);
+                detached);
     }
 
     private static List<String> generateNames(String prefix, int firstIndex, int count) {

@@ -1,6 +1,5 @@
 package io.trimfan.launcher;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
@@ -8,7 +7,6 @@ import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.launcher.ClusterDirectory.Manifest;
 import io.trimfan.launcher.ClusterSpec.Security;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.TopologyAdmin;
@@ -43,12 +41,10 @@ public final class LocalCluster implements AutoCloseable {
     private static final int MAX_CONCURRENT_STARTS = 4 + Runtime.getRuntime().availableProcessors();
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration CLOSED_STORE_TIMEOUT = Duration.ofSeconds(20);
 
     private final ClusterLayout layout;
     private final ClusterDirectory directory;
     private final PortAllocator reservedPorts;
-    private final ValkeyServers valkey;
     private final NodeCommands commands;
     private final Map<String, NodeProcess> processes;
     private final Supplier<HttpClient> httpClient =
@@ -61,8 +57,7 @@ public final class LocalCluster implements AutoCloseable {
         this.layout = layout;
         this.directory = layout.getDirectory();
         this.reservedPorts = reservedPorts;
-        this.valkey = new ValkeyServers(layout);
-        this.commands = new NodeCommands(layout, valkey);
+        this.commands = new NodeCommands(layout);
         this.processes = Map.copyOf(Maps.transformValues(
                 Maps.uniqueIndex(layout.nodes(), Node::id), node -> new NodeProcess(node, directory)));
         this.isNew = isNew;
@@ -94,8 +89,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Opens the cluster in {@code directory}, running or not. The nodes that it starts are detached. */
     public static LocalCluster open(Path directory) {
-        Manifest manifest = new ClusterDirectory(directory).readManifest();
-        ClusterLayout layout = new ClusterLayout(manifest.spec().toReopened(directory), manifest.nodes(), Set.of());
+        return open(ClusterLayout.read(directory));
+    }
+
+    static LocalCluster open(ClusterLayout layout) {
         return new LocalCluster(layout, new PortAllocator(), false);
     }
 
@@ -112,7 +109,7 @@ public final class LocalCluster implements AutoCloseable {
             takeOwnership();
         }
         try {
-            // No store node is ready before a majority of them runs.
+            // No store node is ready before the other voters run.
             forEachNode(node -> launchNode(node.id()), NodeRole.FEATURE_STORE);
             startRoles(NodeRole.REGISTRY);
             if (isNew) {
@@ -172,19 +169,9 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /**
-     * Throws, with the end of the node's log, if it exits or does not become ready. It also returns if a restarted store
-     * node stays closed, which may take an operator's decision about the running cluster to end.
-     */
+    /** Throws, with the end of the node's log, if it exits or does not become ready. */
     public void waitUntilReady(String id) {
-        Node node = getNode(id);
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        getProcess(id)
-                .waitUntilReady(() -> isReady(id)
-                        || (node.role() == NodeRole.FEATURE_STORE
-                                && !isNew
-                                && stopwatch.elapsed().compareTo(CLOSED_STORE_TIMEOUT) > 0
-                                && valkey.isClosed(node)));
+        getProcess(id).waitUntilReady(() -> isReady(id));
     }
 
     /** Drains the node if it is running, starts it again, and returns once it is ready. */
@@ -267,7 +254,7 @@ public final class LocalCluster implements AutoCloseable {
         return getProcess(id).getNode();
     }
 
-    /** Returns the PID of the node's latest process, which may have exited. That of a store node is its server's. */
+    /** Returns the PID of the node's latest process, which may have exited. */
     public long getPid(String id) {
         return findPid(id).orElseThrow(() -> new TrimfanException(Code.NOT_FOUND, "%s has never been started", id));
     }
@@ -281,10 +268,6 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public boolean isReady(String id) {
-        Node node = getNode(id);
-        if (node.role() == NodeRole.FEATURE_STORE) {
-            return valkey.isReady(node);
-        }
         HttpRequest request = HttpRequest.newBuilder(getHttpUri(id, "/health/ready"))
                 .timeout(PROBE_TIMEOUT)
                 .build();
@@ -310,9 +293,9 @@ public final class LocalCluster implements AutoCloseable {
         return directory.getLogFile(id);
     }
 
-    /** Returns the node's data directory, which exists only for registry members and store shards. */
+    /** Returns the node's data directory, which exists only for registry members and store nodes. */
     public Path getDataDirectory(String id) {
-        return directory.getDataDirectory(id);
+        return directory.getDataDirectory(getNode(id));
     }
 
     private NodeProcess getProcess(String id) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One process of a local cluster. Its ID and ports survive restarts.
  *
  * @param ports the service port first and the admin port last. A root has one port for both. A registry member has its
- *     quorum and election ports between them. A store node has its cluster bus port between them, and may lack the admin port.
+ *     quorum and election ports between them. A store node has its peer port between them.
  */
 public record Node(String id, NodeRole role, @Nullable String partition, List<Integer> ports) {
     public static final String HOST = "127.0.0.1";

@@ -19,18 +19,17 @@ final class NodeCommands {
     private static final int MAX_LEAF_THREADS = 2;
     private static final int MAX_ROW_CACHE_MEGABYTES = 1024;
     private static final int MAX_ROOT_THREADS = 12;
+    private static final int MAX_STORE_CORES = 4;
     private static final int ROOT_BASE_HEAP_MEGABYTES = 1024;
     /** Requests in progress keep evicted slabs of the cache alive. */
     private static final int ROOT_HEAP_PER_CACHE_BYTE = 2;
 
     private final ClusterLayout layout;
     private final ClusterSpec spec;
-    private final ValkeyServers valkey;
 
-    NodeCommands(ClusterLayout layout, ValkeyServers valkey) {
+    NodeCommands(ClusterLayout layout) {
         this.layout = layout;
         this.spec = layout.spec();
-        this.valkey = valkey;
     }
 
     ClusterFile createClusterFile() {
@@ -112,8 +111,36 @@ final class NodeCommands {
     }
 
     private List<String> createStoreCommand(Node node) {
-        Arguments arguments = valkey.createArguments(node, (StoreSpec.Valkey) spec.featureStore());
-        return JavaCommand.createNodeCommand(node.role(), List.of(), arguments.toList());
+        List<Node> nodes = layout.getNodes(NodeRole.FEATURE_STORE);
+        if (!(spec.featureStore() instanceof StoreSpec.Replicated store)) {
+            throw ValkeyMigration.createNotMigratedError(spec.directory());
+        }
+        int index = nodes.indexOf(node);
+        Arguments arguments = new Arguments()
+                .add("--id", index + 1)
+                .add(
+                        "--members",
+                        nodes.stream()
+                                .limit(store.countVoters())
+                                .map(this::formatStoreMember)
+                                .collect(joining(",")))
+                .add("--data-directory", layout.getDirectory().getDataDirectory(node))
+                .add("--host", Node.HOST)
+                .add("--credentials", layout.getSecrets().findCredentialsFile());
+        if (index >= store.countVoters()) {
+            arguments
+                    .add("--shard", (index - store.countVoters()) / store.listenerCount())
+                    .add("--advertise", formatStoreMember(node));
+        }
+        return JavaCommand.createNodeCommand(
+                node.role(),
+                List.of("-XX:ActiveProcessorCount=" + Math.min(CORE_COUNT, MAX_STORE_CORES)),
+                arguments.toList());
+    }
+
+    private String formatStoreMember(Node node) {
+        return layout.getAdvertisedAddress(node).getHost() + ":"
+                + Joiner.on(':').join(node.ports());
     }
 
     private List<String> prepareRegistryCommand(Node node) throws IOException {
@@ -126,7 +153,7 @@ final class NodeCommands {
                 .collect(joining(","));
         Arguments arguments = new Arguments()
                 .add("--id", members.indexOf(node) + 1)
-                .add("--data-directory", layout.getDirectory().getDataDirectory(node.id()))
+                .add("--data-directory", layout.getDirectory().getDataDirectory(node))
                 .add("--members", memberList);
         return createJavaCommand(
                 node,
@@ -155,7 +182,8 @@ final class NodeCommands {
     private String createStoreUri(String clientId) {
         return switch (spec.featureStore()) {
             case StoreSpec.Sqlite _ -> "sqlite:" + layout.getDirectory().getSqliteFile();
-            case StoreSpec.Valkey _ -> valkey.createUri(clientId);
+            case StoreSpec.Replicated _ -> "trimfan://" + layout.joinAddresses(clientId, NodeRole.FEATURE_STORE);
+            case StoreSpec.Valkey _ -> throw ValkeyMigration.createNotMigratedError(spec.directory());
             case StoreSpec.External(String uri) -> uri;
         };
     }

@@ -16,8 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Controls the process of one node. Its only state is in files, so any launcher can control it. Thread-safe. */
 final class NodeProcess {
@@ -95,14 +93,8 @@ final class NodeProcess {
     synchronized void kill() {
         Optional<ProcessIdentity> identity = readIdentity();
         identity.flatMap(ProcessIdentity::findProcess).ifPresent(process -> {
-            List<ProcessHandle> serverProcesses = listServerProcesses(process);
-            List<Optional<ProcessIdentity>> identities = Stream.concat(
-                            Stream.of(identity),
-                            serverProcesses.stream().map(server -> Optional.of(ProcessIdentity.of(server.pid()))))
-                    .toList();
             process.destroyForcibly();
-            serverProcesses.forEach(ProcessHandle::destroyForcibly);
-            if (!identities.stream().allMatch(NodeProcess::waitUntilExited)) {
+            if (!waitUntilExited(identity)) {
                 throw new TrimfanException(
                         Code.DEADLINE_EXCEEDED, "%s (pid %d) still runs after SIGKILL", node.id(), process.pid());
             }
@@ -116,26 +108,13 @@ final class NodeProcess {
 
     /** Sends a signal that {@link ProcessHandle} cannot send. Does nothing if the process has exited. */
     void sendSignal(String signalName) {
-        findProcess().ifPresent(process -> {
-            String pids = Stream.concat(Stream.of(process), listServerProcesses(process).stream())
-                    .map(target -> Long.toString(target.pid()))
-                    .collect(Collectors.joining(" "));
-            Processes.runCommand(new ProcessBuilder("sh", "-c", "kill -s %s %s || true".formatted(signalName, pids)));
-        });
+        findProcess()
+                .ifPresent(process -> Processes.runCommand(
+                        new ProcessBuilder("sh", "-c", "kill -s %s %d || true".formatted(signalName, process.pid()))));
     }
 
-    /** Returns a store node's server, and the processes that it forks to write its files. */
-    private List<ProcessHandle> listServerProcesses(ProcessHandle process) {
-        return node.role() == NodeRole.FEATURE_STORE ? process.descendants().toList() : List.of();
-    }
-
-    /** Returns the PID of the process that does the node's work, or else of its latest process. */
     Optional<Long> findPid() {
-        return findProcess()
-                .filter(_ -> node.role() == NodeRole.FEATURE_STORE)
-                .flatMap(process -> process.children().findFirst())
-                .map(ProcessHandle::pid)
-                .or(() -> readIdentity().map(ProcessIdentity::pid));
+        return readIdentity().map(ProcessIdentity::pid);
     }
 
     boolean isRunning() {

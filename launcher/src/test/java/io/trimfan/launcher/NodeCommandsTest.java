@@ -24,7 +24,7 @@ class NodeCommandsTest {
     private static List<String> getLeafRowReuseArguments(ClusterSpec.Builder spec) {
         Node leaf = new Node("p0-0", NodeRole.LEAF, "p0", List.of(1, 2));
         ClusterLayout layout = new ClusterLayout(spec.build(), List.of(leaf), Set.of());
-        List<String> command = new NodeCommands(layout, new ValkeyServers(layout)).prepareCommand(leaf);
+        List<String> command = new NodeCommands(layout).prepareCommand(leaf);
         return command.stream()
                 .filter(argument -> argument.startsWith("--row-reuse"))
                 .toList();

@@ -8,6 +8,7 @@ import com.google.common.collect.ObjectArrays;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.JavaCommand;
 import io.trimfan.launcher.LocalCluster;
+import io.trimfan.launcher.NodeRole;
 import io.trimfan.launcher.Processes;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -89,11 +90,14 @@ class ClusterLifecycleTest {
 
     @Test
     void shardedStoreWithTlsKeepsAcknowledgedWritesThroughSigkill() {
-        TestCluster.assumeValkey();
-        startCluster("--feature-store=valkey", "--shards=2", "--security=tls").assertSuccess();
+        startCluster("--feature-store=replicated", "--shards=2", "--listeners=1", "--security=tls")
+                .assertSuccess();
         try (TestCluster cluster = new TestCluster(LocalCluster.open(directory))) {
             SampleData.deployModel(cluster);
-            List.of("store-0", "store-1", "r0").forEach(cluster.getProcesses()::killNode);
+            LocalCluster processes = cluster.getProcesses();
+            assertThat(processes.getNodes(NodeRole.FEATURE_STORE)).hasSize(8);
+            processes.getSpec().listNodeIds(NodeRole.FEATURE_STORE).forEach(processes::killNode);
+            processes.killNode("r0");
 
             runClusterCommand("start").assertSuccess();
 
@@ -119,7 +123,8 @@ class ClusterLifecycleTest {
         runClusterCommand("start", "--replicas=3").assertFailure("--partitions");
         runClusterCommand("start", "--partitions=0").assertFailure("partition count is 0");
         runClusterCommand("start", "--partitions=2000").assertFailure("leaf count is 4000");
-        startCluster("--shards=2").assertFailure("requires --feature-store valkey");
+        startCluster("--shards=2").assertFailure("require --feature-store replicated");
+        startCluster("--feature-store=valkey").assertFailure("pass --feature-store replicated");
         startCluster("--feature-store=features.db").assertFailure("URI is malformed");
         assertThat(directory).doesNotExist();
     }

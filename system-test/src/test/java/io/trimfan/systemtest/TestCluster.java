@@ -2,7 +2,6 @@ package io.trimfan.systemtest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
@@ -20,7 +19,6 @@ import io.trimfan.launcher.ClusterFile;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.NodeRole;
-import io.trimfan.launcher.StoreSpec;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
 import io.trimfan.node.TlsFiles;
@@ -78,14 +76,7 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
-    /** Skips the test if no Valkey or Redis is installed, unless {@code TRIMFAN_REQUIRE_VALKEY} is true. */
-    public static void assumeValkey() {
-        assumeTrue(
-                StoreSpec.Valkey.isInstalled() || Boolean.parseBoolean(System.getenv("TRIMFAN_REQUIRE_VALKEY")),
-                "neither valkey-server nor redis-server is on PATH");
-    }
-
-    /** Returns the means to kill, pause and restart nodes: registry-1 to registry-3, store-0, r0, p0-0, p0-1, ... */
+    /** Returns the means to kill, pause and restart nodes: registry-1 to registry-3, store-1, r0, p0-0, p0-1, ... */
     public LocalCluster getProcesses() {
         return processes;
     }

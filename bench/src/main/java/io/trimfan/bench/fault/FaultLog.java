@@ -2,6 +2,7 @@ package io.trimfan.bench.fault;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeSet;
 import io.trimfan.bench.fault.FaultPlan.PlannedFault;
 import io.trimfan.bench.workload.Event;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Records when each fault affected each target, and derives the times at which responses could not be complete. */
@@ -64,33 +66,42 @@ final class FaultLog {
     synchronized List<FaultInterval> getOutages() {
         List<FaultInterval> outages = new ArrayList<>();
         for (String partition : spec.listPartitions()) {
-            outages.addAll(findOutages("partition " + partition, spec.listLeafIds(partition)));
+            outages.addAll(findOutages("partition " + partition, spec.listLeafIds(partition), spec.replicaCount()));
         }
-        for (NodeRole role : List.of(NodeRole.ROOT, NodeRole.FEATURE_STORE)) {
-            spec.listNodeIds(role).forEach(id -> outages.addAll(findOutages(role + " " + id, List.of(id))));
+        for (String id : spec.listNodeIds(NodeRole.ROOT)) {
+            outages.addAll(findOutages("root " + id, List.of(id), 1));
+        }
+        for (List<String> voterIds : spec.listVoterIdsByShard()) {
+            outages.addAll(findOutages("a store shard", voterIds, voterIds.size() / 2 + 1));
         }
         outages.sort(Comparator.comparing(FaultInterval::start));
         return outages;
     }
 
-    /** Returns the intervals during which all of {@code replicaIds} were out at once. */
-    private List<FaultInterval> findOutages(String name, List<String> replicaIds) {
+    /** Returns the intervals during which at least {@code minOutCount} of {@code replicaIds} were out at once. */
+    private List<FaultInterval> findOutages(String name, List<String> replicaIds, int minOutCount) {
         Instant now = clock.instant();
-        RangeSet<Instant> allOut = TreeRangeSet.create(List.of(Range.<Instant>all()));
-        for (String replicaId : replicaIds) {
-            RangeSet<Instant> replicaOut = TreeRangeSet.create();
-            for (Entry entry : entries) {
-                if (entry.fault().targets().contains(replicaId)
-                        && preventsServing(entry.fault().event())) {
-                    replicaOut.add(Range.closedOpen(entry.start(), entry.getEnd(replicaId, now)));
-                }
-            }
-            allOut.removeAll(replicaOut.complement());
+        RangeSet<Instant> outages = TreeRangeSet.create();
+        for (Set<String> subset : Sets.combinations(Set.copyOf(replicaIds), minOutCount)) {
+            RangeSet<Instant> allOut = TreeRangeSet.create(List.of(Range.<Instant>all()));
+            subset.forEach(id -> allOut.removeAll(findDowntime(id, now).complement()));
+            outages.addAll(allOut);
         }
-        return allOut.asRanges().stream()
+        return outages.asRanges().stream()
                 .map(range ->
                         new FaultInterval(name + " is out", replicaIds, range.lowerEndpoint(), range.upperEndpoint()))
                 .toList();
+    }
+
+    private RangeSet<Instant> findDowntime(String nodeId, Instant now) {
+        RangeSet<Instant> downtime = TreeRangeSet.create();
+        for (Entry entry : entries) {
+            if (entry.fault().targets().contains(nodeId)
+                    && preventsServing(entry.fault().event())) {
+                downtime.add(Range.closedOpen(entry.start(), entry.getEnd(nodeId, now)));
+            }
+        }
+        return downtime;
     }
 
     private boolean preventsServing(Event.Fault fault) {

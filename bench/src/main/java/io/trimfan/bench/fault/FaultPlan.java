@@ -49,7 +49,7 @@ record FaultPlan(List<PlannedFault> faults) {
         if (candidates.isEmpty()) {
             throw invalidArgument(
                     "the event with at_s=%s needs a feature store process that the benchmark starts;"
-                            + " put valkey-server or redis-server on PATH",
+                            + " pass --feature-store replicated",
                     fault.atSeconds());
         }
         if (fault.count() > candidates.size()) {

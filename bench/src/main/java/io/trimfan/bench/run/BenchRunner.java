@@ -8,7 +8,6 @@ import io.trimfan.bench.report.Report;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.NodeRole;
-import io.trimfan.launcher.StoreSpec;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -58,7 +57,6 @@ public final class BenchRunner {
                 .replicaCount(workload.replicaCount())
                 .rootCount(workload.rootCount())
                 .cacheMegabytes(workload.rootCacheMegabytes())
-                .featureStore(StoreSpec.Valkey.isInstalled() ? new StoreSpec.Valkey(1, 0) : new StoreSpec.Sqlite())
                 .detached(options.keepRunning());
         if (!options.trimming()) {
             spec.addArguments(NodeRole.ROOT, "--trimming", "off");

@@ -73,7 +73,7 @@ public final class Coordinator implements AutoCloseable {
         trialCount = history.trialCount();
         dataset = new Dataset(workload);
         registry = RegistryClient.connect(cluster.registry(), cluster.loadCredentials());
-        store = FeatureStore.open(cluster.featureStore());
+        store = FeatureStore.open(cluster.featureStore(), cluster.loadCredentials());
         httpClient = cluster.createHttpClient();
         featureWriter = new FeatureWriter(dataset, store, history.writes());
         rollouts = new RolloutRunner(dataset, registry, featureWriter, history);
@@ -190,12 +190,10 @@ public final class Coordinator implements AutoCloseable {
         }
         if (injector != null
                 && injector.getCluster().getSpec().featureStore()
-                        instanceof StoreSpec.Valkey(int shardCount, int replicaCount)
-                && shardCount > 1) {
-            return "Valkey or Redis (%d shards%s)"
-                    .formatted(shardCount, replicaCount == 0 ? "" : " of " + (replicaCount + 1) + " nodes");
+                        instanceof StoreSpec.Replicated(int shardCount, int listenerCount)) {
+            return "replicated (shards=%d, listeners=%d)".formatted(shardCount, listenerCount);
         }
-        return "Valkey or Redis";
+        return cluster.featureStore().startsWith("trimfan:") ? "replicated" : "Valkey or Redis";
     }
 
     private static List<Interval> toIntervals(List<FaultInterval> faults) {

@@ -6,6 +6,7 @@ import io.trimfan.bench.fault.FaultPlan.PlannedFault;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Event.Role;
 import io.trimfan.launcher.ClusterSpec;
+import io.trimfan.launcher.StoreSpec;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -15,8 +16,12 @@ import org.junit.jupiter.api.Test;
 
 class FaultLogTest {
     private Instant now = Instant.EPOCH;
-    private final FaultLog log =
-            new FaultLog(ClusterSpec.builder(Path.of("unused"), 2).build(), 120, () -> now);
+    private final FaultLog log = new FaultLog(
+            ClusterSpec.builder(Path.of("unused"), 2)
+                    .featureStore(new StoreSpec.Replicated(2, 1))
+                    .build(),
+            120,
+            () -> now);
 
     @Test
     void partitionIsOutOnlyWhileAllOfItsReplicasAre() {
@@ -40,6 +45,21 @@ class FaultLogTest {
 
         assertThat(log.getFaults()).hasSize(4);
         assertThat(log.getOutages()).isEmpty();
+    }
+
+    @Test
+    void storeIsOutOnlyWhileAShardLacksAMajority() {
+        recordFault(new Event.Pause(0, Role.FEATURE_STORE, 3, null, 0), 1, 5, "store-3", "store-4", "store-7");
+        assertThat(log.getOutages()).isEmpty();
+
+        recordFault(new Event.Pause(0, Role.FEATURE_STORE, 1, null, 0), 4, 9, "store-6");
+
+        assertThat(log.getOutages())
+                .containsExactly(new FaultInterval(
+                        "a store shard is out",
+                        List.of("store-4", "store-5", "store-6"),
+                        Instant.ofEpochSecond(4),
+                        Instant.ofEpochSecond(5)));
     }
 
     @Test

@@ -59,7 +59,7 @@ class FaultPlanTest {
         assertThatThrownBy(() -> drawFault(new Event.Pause(0, Role.LEAF, 4, null, 1), 1))
                 .hasMessageContaining("count=4");
         assertThatThrownBy(() -> drawFault(new Event.Pause(0, Role.FEATURE_STORE, 1, null, 1), 1))
-                .hasMessageContaining("valkey-server");
+                .hasMessageContaining("--feature-store replicated");
     }
 
     private static PlannedFault drawFault(Event.Fault fault, long seed) {

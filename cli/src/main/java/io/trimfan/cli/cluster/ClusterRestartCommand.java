@@ -1,10 +1,11 @@
 package io.trimfan.cli.cluster;
 
 import io.trimfan.cli.OutputOption;
+import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.LocalCluster;
-import io.trimfan.launcher.Node;
 import io.trimfan.launcher.NodeRole;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,25 +32,20 @@ final class ClusterRestartCommand implements Runnable {
         if (awaitedMembers.isEmpty()) {
             cluster.waitUntilReady(nodeId);
         }
-        String state = !awaitedMembers.isEmpty()
-                ? "waits for " + String.join(" and ", awaitedMembers)
-                : cluster.isReady(nodeId) ? "is ready" : "has not caught up; see " + cluster.getLogFile(nodeId);
+        String state = awaitedMembers.isEmpty() ? "is ready" : "waits for " + String.join(" and ", awaitedMembers);
         output.printResult(ClusterStatus.of(cluster), () -> output.printLine("%s restarted and %s.", nodeId, state));
     }
 
     /**
-     * A registry without a leader elects one only when every member runs, and a store node starts only with a majority.
-     * Waiting for one such node would time out.
+     * Returns the stopped voters of the node's group. The registry and a store shard elect a leader only when
+     * every voter runs, so waiting for the node could time out.
      */
     private List<String> findAwaitedMembers(LocalCluster cluster) {
-        NodeRole role = cluster.getNode(nodeId).role();
-        List<String> stoppedIds = cluster.getNodes(role).stream()
-                .map(Node::id)
+        ClusterSpec spec = cluster.getSpec();
+        return Stream.concat(Stream.of(spec.listNodeIds(NodeRole.REGISTRY)), spec.listVoterIdsByShard().stream())
+                .filter(voterIds -> voterIds.contains(nodeId))
+                .flatMap(List::stream)
                 .filter(id -> !id.equals(nodeId) && !cluster.isRunning(id))
                 .toList();
-        boolean waits = role == NodeRole.REGISTRY
-                || (role == NodeRole.FEATURE_STORE
-                        && 2 * stoppedIds.size() >= cluster.getNodes(role).size());
-        return waits ? stoppedIds : List.of();
     }
 }

@@ -22,7 +22,7 @@ final class NewClusterOptions extends NodeFlagOptions {
     @Option(
             names = "--feature-store",
             paramLabel = "URI",
-            description = "'sqlite' for a file in D (the default), 'valkey' or 'redis' to start the server on PATH,"
+            description = "'sqlite' for a file in D (the default), 'replicated' to start 'trimfan store' nodes,"
                     + " or the URI of an existing store.")
     private String featureStore = "sqlite";
 
@@ -33,21 +33,14 @@ final class NewClusterOptions extends NodeFlagOptions {
         ClusterSpec.Builder spec = ClusterSpec.builder(directory, partitionCount)
                 .replicaCount(replicaCount)
                 .rootCount(rootCount)
-                .featureStore(toStoreSpec())
+                .featureStore(findStoreSpec(featureStore).orElseGet(this::toExternalStore))
                 .cacheMegabytes(cacheMegabytes)
                 .detached(true);
         configureNodes(spec);
         return spec.build();
     }
 
-    private StoreSpec toStoreSpec() {
-        if (featureStore.equals("valkey") || featureStore.equals("redis")) {
-            return createValkeySpec();
-        }
-        checkNoStoreNodes();
-        if (featureStore.equals("sqlite")) {
-            return new StoreSpec.Sqlite();
-        }
+    private StoreSpec toExternalStore() {
         // Refuses an unreachable store, and a URI with a password, before the URI is written anywhere.
         FeatureStore.open(featureStore).close();
         return new StoreSpec.External(

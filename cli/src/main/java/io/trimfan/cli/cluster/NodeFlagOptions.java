@@ -5,8 +5,7 @@ import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.ClusterSpec.Security;
 import io.trimfan.launcher.NodeRole;
 import io.trimfan.launcher.StoreSpec;
-import io.trimfan.launcher.store.StoreNodeOptions;
-import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -33,28 +32,32 @@ public class NodeFlagOptions {
     @Option(
             names = "--shards",
             paramLabel = "N",
-            description = "Shards of the Valkey or Redis store to start. Default: 1, or 3 with replicas.")
-    private @Nullable Integer shardCount;
+            description = "Shards of the replicated store, of 3 voters each. Default: 1.")
+    private int shardCount = 1;
 
-    @Option(names = "--store-replicas", paramLabel = "N", description = "Replicas of each shard. Default: 0.")
-    private int storeReplicaCount;
+    @Option(
+            names = "--listeners",
+            paramLabel = "N",
+            description = "Non-voting replicas of each shard, which add read capacity. Default: 0.")
+    private int listenerCount;
 
-    public final StoreSpec.Valkey createValkeySpec() {
-        int defaultShardCount = storeReplicaCount > 0 ? StoreNodeOptions.MIN_REPLICATED_SHARD_COUNT : 1;
-        return new StoreSpec.Valkey(Objects.requireNonNullElse(shardCount, defaultShardCount), storeReplicaCount);
-    }
+    @Option(names = "--store-option", paramLabel = "NAME=VALUE", description = "Pass --NAME=VALUE to every store node.")
+    private String[] storeOptions = {};
 
-    public final boolean hasSeveralStoreNodes() {
-        return !createValkeySpec().equals(new StoreSpec.Valkey(1, 0));
-    }
-
-    /** Throws if the options describe servers for a store that trimfan does not start. */
-    public final void checkNoStoreNodes() {
-        if (hasSeveralStoreNodes()) {
-            throw TrimfanException.invalidArgument(
-                    "%s requires --feature-store valkey",
-                    storeReplicaCount > 0 ? "--store-replicas=" + storeReplicaCount : "--shards=" + shardCount);
+    /** Returns the store that {@code --feature-store=name} starts, or nothing if {@code name} names none. */
+    public final Optional<StoreSpec> findStoreSpec(String name) {
+        if (name.equals("replicated")) {
+            return Optional.of(new StoreSpec.Replicated(shardCount, listenerCount));
         }
+        if (name.equals("valkey") || name.equals("redis")) {
+            throw TrimfanException.invalidArgument(
+                    "trimfan does not start %s servers; pass --feature-store replicated", name);
+        }
+        if (shardCount != 1 || listenerCount != 0 || storeOptions.length > 0) {
+            throw TrimfanException.invalidArgument(
+                    "--shards, --listeners and --store-option require --feature-store replicated");
+        }
+        return name.equals("sqlite") ? Optional.of(new StoreSpec.Sqlite()) : Optional.empty();
     }
 
     public final boolean isTrimming() {
@@ -71,6 +74,9 @@ public class NodeFlagOptions {
         }
         for (String option : rootOptions) {
             spec.addArguments(NodeRole.ROOT, "--" + option);
+        }
+        for (String option : storeOptions) {
+            spec.addArguments(NodeRole.FEATURE_STORE, "--" + option);
         }
         for (String option : leafOptions) {
             spec.addArguments(NodeRole.LEAF, "--" + option);

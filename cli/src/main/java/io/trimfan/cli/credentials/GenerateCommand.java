@@ -59,7 +59,7 @@ final class GenerateCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         List<CredentialsFile> files = List.of(
-                describeFile("admin.json", "operators, registry members", Role.values()),
+                describeFile("admin.json", "operators, registry members, store nodes", Role.values()),
                 describeFile("root.json", "roots", Role.SCORE, Role.WRITE, Role.NODE),
                 describeFile("leaf.json", "leaves", Role.NODE),
                 describeFile("score.json", "scoring clients", Role.SCORE),

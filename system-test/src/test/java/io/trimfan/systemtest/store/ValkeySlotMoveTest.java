@@ -1,7 +1,0 @@
-package io.trimfan.systemtest.store;
-
-class ValkeySlotMoveTest extends SlotMoveContract {
-    ValkeySlotMoveTest() {
-        super("valkey-server");
-    }
-}

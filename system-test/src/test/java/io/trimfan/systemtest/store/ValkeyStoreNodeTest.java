@@ -1,7 +1,0 @@
-package io.trimfan.systemtest.store;
-
-class ValkeyStoreNodeTest extends StoreNodeContract {
-    ValkeyStoreNodeTest() {
-        super("valkey-server");
-    }
-}
