@@ -1,5 +1,6 @@
 package io.trimfan.systemtest;
 
+import io.trimfan.launcher.StoreSpec;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -43,7 +44,7 @@ class ClientsTest {
 
     @BeforeAll
     static void startCluster() {
-        cluster = TestCluster.start(3, spec -> spec.replicaCount(1));
+        cluster = TestCluster.start(3, spec -> spec.replicaCount(1).featureStore(new StoreSpec.Replicated(1, 0)));
         cluster.runCommand("catalog", "apply", EXAMPLE.resolve("catalog.json"));
         cluster.runCommand("features", "load", EXAMPLE.resolve("candidates.jsonl"), "--scope=candidate");
         Map.of("click", "p0,p1", "share", "p2").forEach((model, partitions) -> {
@@ -186,7 +187,7 @@ class ClientsTest {
         String unknownModel = "{\"user_id\":1,\"candidate_ids\":[1],\"models\":[\"unknown\"]}";
         assertThat(cluster.sendPost("r0", "/v1/score", Role.SCORE, unknownModel).body())
                 .contains("INVALID_ARGUMENT");
-        String metrics = Stream.of("r0", "p0-0", "registry-1")
+        String metrics = Stream.of("r0", "p0-0", "registry-1", "store-1")
                 .map(nodeId -> cluster.sendGet(nodeId, "/metrics").body())
                 .collect(joining());
 

@@ -1,5 +1,6 @@
 package io.trimfan.bench.check;
 
+import io.trimfan.bench.history.Trial;
 import com.fasterxml.jackson.annotation.JsonFormat;
 
 /**
@@ -17,6 +18,11 @@ public record Outcome(
         Kind kind,
         long requiredBytes,
         long unionBytes) {
+    /** Whether the request was still in progress when the measurement of the nodes' counters began, or came later. */
+    public boolean overlapsMeasurement() {
+        return scheduledAt + latencyMillis / 1000 >= -Trial.MEASUREMENT_LEAD_SECONDS;
+    }
+
     /** Every kind but {@code COMPLETE} counts as incomplete. */
     public enum Kind {
         /** Inside the deadline, with a correct score from every partition for every candidate that exists. */

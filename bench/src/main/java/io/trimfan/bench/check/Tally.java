@@ -15,7 +15,7 @@ import java.util.TreeMap;
  * @param causes the requests after the warm-up that were not complete, by {@link Cause}
  * @param slowLeaves those whose cause is a leaf, by that leaf or its partition
  * @param clientCounters the client library's hedges and retries
- * @param requiredBytesByPartition the required bytes of the requests that each partition answered
+ * @param requiredBytesByPartition the required bytes of the requests that each partition answered after the warm-up
  * @param scoreCountByLeaf the scores that responses attributed to each leaf
  * @param secondsByRollback from the start of each rollback to the last response from a version that it withdrew
  */

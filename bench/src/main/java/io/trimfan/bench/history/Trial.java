@@ -13,6 +13,9 @@ public record Trial(Workload workload, double origin, History history, List<Inte
     /** The promised bound on the age of a superseded row, and on the duration of a rollback. */
     public static final double PROPAGATION_LIMIT_SECONDS = 30;
 
+    /** The nodes' counters are first read this long before the warm-up ends. */
+    public static final double MEASUREMENT_LEAD_SECONDS = 0.5;
+
     /** Returns a copy without the writes, which are large and which only the checker needs. */
     public Trial withoutWrites() {
         return new Trial(

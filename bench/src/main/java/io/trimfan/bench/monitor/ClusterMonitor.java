@@ -1,5 +1,6 @@
 package io.trimfan.bench.monitor;
 
+import io.trimfan.bench.history.Trial;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
@@ -26,7 +27,6 @@ public final class ClusterMonitor {
     private static final int LEAF_PERIOD_SECONDS = 5;
     private static final int PROCESS_PERIOD_SECONDS = 5;
     // All nodes are scraped at once when counting starts. That burst belongs in the warm-up.
-    private static final double START_LEAD_SECONDS = 0.5;
 
     private final Map<MetricsEndpoint, CounterScraper> scrapers;
     private final ProcessSampler processSampler;
@@ -79,7 +79,7 @@ public final class ClusterMonitor {
         // The operating system's figure replaces a node's own wherever the node is on this machine.
         cpuSecondsByRole.putAll(processSampler.getCpuSecondsByRole());
         return new Measurements(
-                origin - START_LEAD_SECONDS,
+                origin - Trial.MEASUREMENT_LEAD_SECONDS,
                 counters,
                 cpuSecondsByRole,
                 leafIntervals,
@@ -91,7 +91,7 @@ public final class ClusterMonitor {
 
     private CompletableFuture<?> startSchedule(double offset, double period, TrialClock clock, Runnable task) {
         return startTask(() -> {
-            BenchClock.sleepUntil(origin - START_LEAD_SECONDS);
+            BenchClock.sleepUntil(origin - Trial.MEASUREMENT_LEAD_SECONDS);
             task.run();
             for (double second = offset;
                     second < clock.getDurationSeconds() && clock.isRunning() && clock.waitForSecond(second);
@@ -141,7 +141,7 @@ public final class ClusterMonitor {
                 interruptedLeaves.add(endpoint.nodeId());
             }
         }
-        if (increase.start() < origin - START_LEAD_SECONDS) {
+        if (increase.start() < origin - Trial.MEASUREMENT_LEAD_SECONDS) {
             return;
         }
         increase.bySeries().forEach((series, value) -> counters.merge(series, value, Double::sum));

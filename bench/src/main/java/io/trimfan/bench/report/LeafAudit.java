@@ -1,5 +1,7 @@
 package io.trimfan.bench.report;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -45,12 +47,12 @@ final class LeafAudit {
 
     /** Returns bytes sent over required bytes for each leaf that had traffic in steady state. */
     Map<String, Double> computeByteRatios(List<Interval> disturbances) {
-        Multiset<Outcome.Kind> kinds = HashMultiset.create(Lists.transform(tally.outcomes(), Outcome::kind));
+        Multiset<Outcome.Kind> kinds = tally.outcomes().stream().filter(Outcome::overlapsMeasurement).map(Outcome::kind).collect(ImmutableMultiset.toImmutableMultiset());
         int admittedCount = kinds.size() - kinds.count(Outcome.Kind.REFUSED);
         // A leaf may also have received requests that it did not answer, whose size the checker has not computed.
         double unansweredAllowance = (double) admittedCount / Math.max(1, kinds.count(Outcome.Kind.COMPLETE));
         ListMultimap<String, LeafInterval> intervalsByPartition =
-                Multimaps.index(measurements.leafIntervals(), LeafInterval::partition);
+                Multimaps.index(Iterables.filter(measurements.leafIntervals(), this::isAfterWarmUp), LeafInterval::partition);
         Map<String, Double> ratioByLeaf = new TreeMap<>();
         for (int index = 0; index < trial.workload().partitionCount(); index++) {
             String partition = Workload.getPartitionName(index);
@@ -95,10 +97,14 @@ final class LeafAudit {
             }
         }
         return intervalsByLeaf.get(leafId).stream()
-                .filter(interval -> interval.start() >= measurements.start())
+                .filter(this::isAfterWarmUp)
                 .filter(interval -> exclusions.stream()
                         .noneMatch(exclusion -> exclusion.overlaps(interval.start(), interval.end())))
                 .toList();
+    }
+
+    private boolean isAfterWarmUp(LeafInterval interval) {
+        return interval.start() >= measurements.start();
     }
 
     private static double sumValues(List<LeafInterval> intervals, ToDoubleFunction<LeafInterval> counter) {

@@ -151,6 +151,13 @@ class ReportBuilderTest {
     }
 
     @Test
+    void requestsThatTheClientRepeatedDuringTheWarmUpAreNotSteadyState() {
+        trial.leafIntervals.add(new LeafInterval("p0-1", "p0", -5, -1, 2 * FIFTH_OF_LEAF_BYTES, 2 * FIFTH_OF_LEAF_BYTES, 0));
+
+        assertThat(trial.buildReport().bytes().worstLeafRatio()).isEqualTo(1);
+    }
+
+    @Test
     void scoresThatALeafDidNotCountFail() {
         trial.tally.scoreCountByLeaf().merge("p0-1", 1L, Long::sum);
         assertViolation("more scores from [p0-1]");

@@ -28,6 +28,8 @@ final class GatedQuorumPeer extends QuorumPeer {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatedQuorumPeer.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(4);
+    private static final long BACKOFF_STEP_MILLIS = 20;
+    private static final long MAX_BACKOFF_MILLIS = 3000;
 
     /** ZooKeeper's election ignores the vote of a peer with this zxid, but lets it find an established leader. */
     private static final long NON_VOTING_ZXID = -1;
@@ -40,6 +42,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     private volatile boolean isVerified;
     private volatile boolean mayVote;
     private volatile boolean requiresNewEpoch;
+    private volatile long backoffMillis;
     private List<Integer> loggedUnreachableIds = List.of();
 
     GatedQuorumPeer(RegistryOptions options, StatusExchange statusExchange, QuorumOverride override)
@@ -92,6 +95,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     public void setZabState(ZabState state) {
         if (state == ZabState.BROADCAST) {
             isVerified = true;
+            backoffMillis = 0;
             LOGGER.info("Member {} is {}", options.id(), getServerState());
         }
         super.setZabState(state);
@@ -101,6 +105,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     protected Election makeLEStrategy() {
         electionZxid = super.getLastLoggedZxid();
         started.complete(this);
+        delayRepeatedElection();
         Election election = super.makeLEStrategy();
         return isVerified
                 ? election
@@ -115,6 +120,16 @@ final class GatedQuorumPeer extends QuorumPeer {
                         election.shutdown();
                     }
                 };
+    }
+
+    /**
+     * ZooKeeper starts the next election at once when a synchronization fails. With a full disk every one fails, and the
+     * leader would send its data to this member hundreds of times per second.
+     */
+    private void delayRepeatedElection() {
+        long delayMillis = backoffMillis;
+        backoffMillis = Math.min(2 * delayMillis + BACKOFF_STEP_MILLIS, MAX_BACKOFF_MILLIS);
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delayMillis));
     }
 
     private Vote runGatedElections(Election election) throws InterruptedException {
@@ -175,8 +190,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         }
         if (decision == Decision.VOTE_BY_OVERRIDE) {
             // An unreachable member may have led an epoch that no voter saw. Reusing its zxids would corrupt that
-            // member
-            // if it returned, so the next leader's epoch skips ahead to the time in minutes.
+            // member if it returned, so the next leader's epoch skips ahead to the time in minutes.
             try {
                 setAcceptedEpoch(Math.max(
                         getAcceptedEpoch(), Instant.EPOCH.until(Instant.now()).toMinutes()));
