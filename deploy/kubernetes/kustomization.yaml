@@ -1,10 +1,12 @@
-# Three registry members, three store nodes, two roots and two partitions. docs/operations.md gives the steps, and says what was checked.
+# Three registry members, three store nodes, two or more roots and two partitions.
+# docs/operations.md gives the steps, and says what was checked.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources:
   - registry.yaml
   - store.yaml
   - roots.yaml
+  - network-policy.yaml
   - partitions/p0
   - partitions/p1
 images:

@@ -14,7 +14,6 @@ kind: Deployment
 metadata:
   name: root
 spec:
-  replicas: 2
   # Longer than clients cache DNS records, so they learn of a new root before the old ones are gone.
   minReadySeconds: 60
   strategy:
@@ -47,6 +46,26 @@ spec:
       volumes:
         - name: credentials
           secret: {secretName: trimfan, defaultMode: 0440, items: [{key: root.json, path: credentials.json}]}
+---
+apiVersion: autoscaling/v2
+kind: HorizontalPodAutoscaler
+metadata:
+  name: root
+spec:
+  scaleTargetRef: {apiVersion: apps/v1, kind: Deployment, name: root}
+  minReplicas: 2
+  maxReplicas: 20
+  metrics:
+    # Leaves room for the traffic of a root that fails.
+    - type: Resource
+      resource: {name: cpu, target: {type: Utilization, averageUtilization: 40}}
+  # A new root fills its cache from the feature store, so roots are added gradually and removed late.
+  behavior:
+    scaleUp:
+      policies: [{type: Percent, value: 50, periodSeconds: 60}]
+    scaleDown:
+      stabilizationWindowSeconds: 600
+      policies: [{type: Pods, value: 1, periodSeconds: 120}]
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

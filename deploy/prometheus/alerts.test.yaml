@@ -101,3 +101,17 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{}', value: 15}
+
+  # When the last root stops, its series end.
+  - interval: 1m
+    input_series:
+      - series: trimfan_root_responses_total{instance="r0"}
+        values: 0 1000 stale
+      - series: up{job="trimfan",instance="r0"}
+        values: 1 1 0+0x8
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TrimfanNoRoot"}', value: 1}
+          - {labels: '{alertname="TrimfanNodeDown"}', value: 1}

@@ -65,6 +65,21 @@ groups:
 
   - name: trimfan-causes
     rules:
+      # The rules on roots' metrics are silent when no root reports.
+      - alert: TrimfanNoRoot
+        expr: absent(trimfan_root_responses_total)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No root is running.
+
+      - alert: TrimfanNodeDown
+        expr: up{job="trimfan"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+
       - alert: TrimfanPartitionUnavailable
         expr: max(trimfan_root_unavailable_partitions) > 0
         for: 30s

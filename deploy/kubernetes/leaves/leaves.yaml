@@ -1,3 +1,15 @@
+apiVersion: v1
+kind: Service
+metadata:
+  name: leaf
+spec:
+  clusterIP: None
+  # Roots connect to a leaf before it is ready.
+  publishNotReadyAddresses: true
+  selector: {app.kubernetes.io/component: leaf}
+  ports:
+    - {name: frames, port: 7100}
+---
 # The replicas of one partition. They have no disk; a StatefulSet gives them the stable IDs that canaries are assigned to.
 apiVersion: apps/v1
 kind: StatefulSet
@@ -27,12 +39,16 @@ spec:
             - --admin-port=7101
             - --advertise=$(POD_IP)
             - --threads=2
+            # About 6 million rows of 340 bytes.
+            - --row-cache-megabytes=2304
           env:
             - name: PARTITION
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['partition']"}}
+            # The heap holds only models. Raise it for model files above about 50 MB.
+            - {name: TRIMFAN_LEAF_JAVA_OPTIONS, value: -Xmx512m}
           ports:
             - {name: http, containerPort: 7101}
-          # The row cache takes a quarter of the limit. 4Gi holds 3 million rows of the main job; give 10 million 16Gi.
+          # The row cache, the heap, as much again to import a model, and 512Mi for the JVM.
           resources:
             requests: {cpu: 2, memory: 4Gi}
             limits: {memory: 4Gi}

@@ -1,5 +1,6 @@
 package io.trimfan.cli;
 
+import java.security.Security;
 import io.trimfan.cli.bench.BenchCommand;
 import io.trimfan.cli.catalog.CatalogCommand;
 import io.trimfan.cli.cluster.ClusterCommand;
@@ -69,6 +70,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // A restarted pod has a new address. The JVM would use the old one for 30 s, and a failed lookup for 10 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         if (arguments.length > 0 && NODE_COMMANDS.contains(arguments[0])) {
             LoggingConfigurator.selectNodeLevels();
         }

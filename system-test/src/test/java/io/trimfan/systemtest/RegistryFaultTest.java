@@ -82,6 +82,25 @@ class RegistryFaultTest {
     }
 
     @Test
+    void memberThatCannotWriteItsDiskBacksOff() throws IOException {
+        String member = listMembersLeaderFirst().getLast();
+        processes.killNode(member);
+        // As on a full disk, each synchronization fails when it saves the epoch.
+        Path blockedFile = processes.getDataDirectory(member).resolve("version-2/currentEpoch.tmp");
+        Files.createDirectories(blockedFile.resolve("child"));
+        try {
+            processes.launchNode(member);
+            await().during(ELECTION_TIME)
+                    .atMost(TestCluster.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(cluster.readMetric(member, "trimfan_registry_elections_total")).isBetween(5.0, 30.0));
+        } finally {
+            MoreFiles.deleteRecursively(blockedFile, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        processes.waitUntilReady(member);
+    }
+
+    @Test
     void emptyMemberAndLaggingMemberWaitForLeader() throws IOException {
         List<String> members = listMembersLeaderFirst();
         processes.killNode(members.get(1));

@@ -1,5 +1,6 @@
 package io.trimfan.registry.server;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.registry.server.VotingGate.Decision;
 import java.io.IOException;
@@ -38,6 +39,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     private final StatusExchange statusExchange;
     private final QuorumOverride override;
     private final CompletableFuture<GatedQuorumPeer> started = new CompletableFuture<>();
+    private final AtomicLong electionCount = new AtomicLong();
     private volatile long electionZxid; // Other threads must not read the database, which synchronization replaces.
     private volatile boolean isVerified;
     private volatile boolean mayVote;
@@ -59,6 +61,10 @@ final class GatedQuorumPeer extends QuorumPeer {
 
     boolean isServing() {
         return getPeerState() != ServerState.LOOKING && getZabState() == ZabState.BROADCAST;
+    }
+
+    long getElectionCount() {
+        return electionCount.get();
     }
 
     boolean requiresNewEpoch() {
@@ -106,6 +112,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         electionZxid = super.getLastLoggedZxid();
         started.complete(this);
         delayRepeatedElection();
+        electionCount.incrementAndGet();
         Election election = super.makeLEStrategy();
         return isVerified
                 ? election

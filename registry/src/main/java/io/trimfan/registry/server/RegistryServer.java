@@ -1,5 +1,6 @@
 package io.trimfan.registry.server;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -166,6 +167,7 @@ public final class RegistryServer implements AutoCloseable {
                                 peer,
                                 server -> server.getZKDatabase().getDataTree().cachedApproximateDataSize()))
                 .register(metrics);
+        FunctionCounter.builder("trimfan.registry.elections", peer, GatedQuorumPeer::getElectionCount).register(metrics);
         return metrics;
     }
 

@@ -1,0 +1,60 @@
+package io.trimfan.systemtest;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.trimfan.core.testing.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs deploy/hosts/start-host with a fake bin/trimfan, because real nodes would need the script's fixed ports. */
+class StartHostTest {
+    private static final String SCRIPT = "deploy/hosts/start-host";
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void createInstallation() throws IOException {
+        Files.createDirectories(directory.resolve(SCRIPT).getParent());
+        Files.copy(Path.of("..", SCRIPT), directory.resolve(SCRIPT), COPY_ATTRIBUTES);
+        Path program = Files.createDirectory(directory.resolve("bin")).resolve("trimfan");
+        Files.writeString(program, "#!/bin/sh\necho \"$$ $*\"\nexec sleep 120\n");
+        Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+        Files.writeString(directory.resolve("layout.sh"), "store_hosts=(v{1..6})\nstore_listener_hosts=(l1 l2)\n");
+    }
+
+    @Test
+    void startsOnlyTheNodesThatHaveExited() throws Exception {
+        ProcessHandle first = startStoreNode("l2");
+        assertThat(directory.resolve("logs/store.log")).content().contains("store --id 8 --shard 1 --advertise l2:7400");
+        assertThat(startStoreNode("l2")).isEqualTo(first);
+
+        first.destroyForcibly();
+        await().atMost(TestCluster.TIMEOUT).until(() -> !Files.exists(Path.of("/proc/" + first.pid(), "fd/1")));
+        ProcessHandle second = startStoreNode("l2");
+        second.destroyForcibly();
+
+        assertThat(second).isNotEqualTo(first);
+    }
+
+    @Test
+    void refusesAnUnknownHost() {
+        assertThatThrownBy(() -> startStoreNode("l")).hasMessageContaining("assigns no node to the host 'l'");
+    }
+
+    private ProcessHandle startStoreNode(String host) throws IOException, InterruptedException {
+        Programs.runProgram(new ProcessBuilder(SCRIPT, "layout.sh", host, "data", "logs").directory(directory.toFile()));
+        long pid = Long.parseLong(Files.readString(directory.resolve("logs/store.pid")).strip());
+        await().atMost(TestCluster.TIMEOUT).ignoreExceptions()
+                .until(() -> Files.readString(directory.resolve("logs/store.log")).contains(pid + " store"));
+        return ProcessHandle.of(pid).orElseThrow();
+    }
+}
