@@ -166,9 +166,10 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     PeerState getPeerState() {
         RaftReplica current = replica;
-        // The other voters need a response to elect the leader from which a lost replica is copied.
+        // The other voters need a response to elect the leader from which a lost replica is copied. A full disk
+        // has lost nothing, so that node counts as down.
         LogState lostLog =
-                failure != null && (failureCount >= FAILURES_BEFORE_DISCARD || isDiskFull()) ? LogState.LOST : null;
+                failure != null && failureCount >= FAILURES_BEFORE_DISCARD && !isDiskFull() ? LogState.LOST : null;
         return new PeerState(
                 getStatus(),
                 directory.getDiskId(),

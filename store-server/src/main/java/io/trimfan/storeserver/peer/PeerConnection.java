@@ -11,10 +11,12 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 
 /**
  * A blocking connection that carries one call at a time. A frame is a label in {@link DataOutputStream#writeUTF}'s
- * encoding, an int32 size and a body. A request's label is its method; a response's is {@link #OK} or an error code.
+ * encoding, an int32 size, a body and its CRC32C.
+ * A request's label is its method; a response's is {@link #OK} or an error code.
  */
 final class PeerConnection implements AutoCloseable {
     static final String OK = "OK";
@@ -50,6 +52,7 @@ final class PeerConnection implements AutoCloseable {
         for (int offset = 0; offset < body.length; offset += CHUNK_BYTES) {
             output.write(body, offset, Math.min(CHUNK_BYTES, body.length - offset));
         }
+        output.writeInt(computeChecksum(body));
         output.flush();
     }
 
@@ -63,7 +66,16 @@ final class PeerConnection implements AutoCloseable {
         for (int offset = 0; offset < size; offset += CHUNK_BYTES) {
             input.readFully(body, offset, Math.min(CHUNK_BYTES, size - offset));
         }
+        if (input.readInt() != computeChecksum(body)) {
+            throw new IOException("a frame of %d bytes has the wrong checksum".formatted(size));
+        }
         return new Frame(label, body);
+    }
+
+    private static int computeChecksum(byte[] body) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(body);
+        return (int) checksum.getValue();
     }
 
     /** Closes the connection after {@code timeout} unless cancelled. A socket's own timeout does not cover writes. */
