@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private final StoreNodeOptions options;
     private final DataDirectory directory;
+    private final LongSupplier freeBytes;
     private final PeerClient peers;
     private final ReplicaEvents events;
     private final PeerMonitor monitor;
@@ -56,9 +58,15 @@ final class ReplicaSupervisor implements AutoCloseable {
     private volatile int failureCount;
     private long lastTransitionNanos;
 
-    ReplicaSupervisor(StoreNodeOptions options, DataDirectory directory, PeerClient peers, ReplicaEvents events) {
+    ReplicaSupervisor(
+            StoreNodeOptions options,
+            DataDirectory directory,
+            LongSupplier freeBytes,
+            PeerClient peers,
+            ReplicaEvents events) {
         this.options = options;
         this.directory = directory;
+        this.freeBytes = freeBytes;
         this.peers = peers;
         this.events = events;
         monitor = new PeerMonitor(options, peers, events);
@@ -101,8 +109,8 @@ final class ReplicaSupervisor implements AutoCloseable {
     private void openReplica(NodeIdentity identity) throws IOException {
         Files.createDirectories(options.dataDirectory());
         if (isDiskFull()) {
-            failure = "the disk has %d free bytes, expected at least %d"
-                    .formatted(directory.getFreeBytes(), MIN_FREE_BYTES);
+            failure =
+                    "the disk has %d free bytes, expected at least %d".formatted(freeBytes.getAsLong(), MIN_FREE_BYTES);
             return;
         }
         if (failureCount >= FAILURES_BEFORE_DISCARD
@@ -141,7 +149,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     private boolean isDiskFull() {
-        return directory.getFreeBytes() < MIN_FREE_BYTES;
+        return freeBytes.getAsLong() < MIN_FREE_BYTES;
     }
 
     /** Lets this node vote without the voters that do not respond, and with an empty replica if its own is damaged. */

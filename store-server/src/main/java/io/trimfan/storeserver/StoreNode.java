@@ -38,7 +38,7 @@ public final class StoreNode implements AutoCloseable {
             resources.register(directory::close);
             PeerClient peers = new PeerClient(options.credentials(), Role.NODE);
             resources.register(peers::close);
-            supervisor = new ReplicaSupervisor(options, directory, peers, events);
+            supervisor = new ReplicaSupervisor(options, directory, directory::getFreeBytes, peers, events);
             replica = new LocalReplica(directory, supervisor, events);
             resources.register(
                     new PeerServer(options.host(), self.peerPort(), options.credentials(), new PeerHandler())::close);

@@ -5,6 +5,12 @@ import static io.trimfan.storeserver.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.micrometer.core.instrument.Tags;
+import io.trimfan.node.Credentials;
+import io.trimfan.node.Metrics;
+import io.trimfan.node.Role;
+import io.trimfan.storeserver.peer.PeerClient;
+import io.trimfan.storeserver.raft.ReplicaEvents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,6 +149,25 @@ final class DiskFaultTest {
             assertThat(readRevisions(store.getReplica(2), ROW_COUNT))
                     .as(pattern)
                     .containsExactly(revision);
+        }
+    }
+
+    @Test
+    void aFullDiskIsNotReportedAsLostAndRecoversWithSpace() throws IOException {
+        StoreNodeOptions options = new TestStore(directory, 1).getOptions(1);
+        AtomicLong freeBytes = new AtomicLong();
+        ReplicaEvents events = ReplicaEvents.register(Metrics.createRegistry(), Tags.empty());
+        try (DataDirectory data = new DataDirectory(options);
+                PeerClient peers = new PeerClient(Credentials.NONE, Role.NODE);
+                ReplicaSupervisor supervisor = new ReplicaSupervisor(options, data, freeBytes::get, peers, events)) {
+            supervisor.start();
+            await().atMost(TestStore.TIMEOUT)
+                    .until(() -> supervisor.getStatus().detail().startsWith("the disk has 0 free bytes"));
+            assertThat(supervisor.getPeerState().log()).isNull();
+
+            freeBytes.set(Long.MAX_VALUE);
+
+            await().atMost(TestStore.TIMEOUT).until(() -> supervisor.getStatus().writable());
         }
     }
 

@@ -34,13 +34,7 @@ public final class StoreMeasurement {
     public static void main(String[] arguments) {
         int fetchesPerSecond = Integer.parseInt(arguments[1]);
         List<ProcessHandle> servers = OpenLoop.findProcesses(List.of(arguments).subList(2, arguments.length));
-        RowPacker packer =
-                new RowPacker(new Dataset(Workload.read(Path.of("workloads/wanderpost.json"))).getFeatures(CANDIDATE));
-        List<PackedGroup> groups = LongStream.range(0, DISTINCT_ROW_COUNT)
-                .mapToObj(packer::packRow)
-                .toList();
-        LongFunction<EntityWrite> writeFactory =
-                id -> new EntityWrite(id, List.of(groups.get((int) (id % groups.size()))));
+        LongFunction<EntityWrite> writeFactory = createWriteFactory();
         try (FeatureStore first = FeatureStore.open(arguments[0]);
                 FeatureStore second = FeatureStore.open(arguments[0])) {
             loadRows(first, writeFactory);
@@ -64,6 +58,15 @@ public final class StoreMeasurement {
                 System.out.printf("%s fetches: %s%n%s updates: %s%n", phase, fetches, phase, updates.join());
             }
         }
+    }
+
+    static LongFunction<EntityWrite> createWriteFactory() {
+        RowPacker packer =
+                new RowPacker(new Dataset(Workload.read(Path.of("workloads/wanderpost.json"))).getFeatures(CANDIDATE));
+        List<PackedGroup> groups = LongStream.range(0, DISTINCT_ROW_COUNT)
+                .mapToObj(packer::packRow)
+                .toList();
+        return id -> new EntityWrite(id, List.of(groups.get((int) (id % groups.size()))));
     }
 
     private static void loadRows(FeatureStore store, LongFunction<EntityWrite> writeFactory) {
