@@ -1,6 +1,7 @@
 package io.trimfan.storeserver;
 
 import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -14,6 +15,7 @@ import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.peer.PeerMethod;
 import io.trimfan.storeserver.peer.PeerServer;
 import io.trimfan.storeserver.raft.ReplicaEvents;
+import io.trimfan.storeserver.wire.StoreServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -38,11 +40,12 @@ public final class StoreNode implements AutoCloseable {
             resources.register(directory::close);
             PeerClient peers = new PeerClient(options.credentials(), Role.NODE);
             resources.register(peers::close);
-            supervisor = new ReplicaSupervisor(options, directory, peers, events);
+            supervisor = new ReplicaSupervisor(options, directory, directory::getFreeBytes, peers, events);
             replica = new LocalReplica(directory, supervisor, events);
             resources.register(
                     new PeerServer(options.host(), self.peerPort(), options.credentials(), new PeerHandler())::close);
-            // CLIENT PORT
+            resources.register(new StoreServer(
+                    HostAndPort.fromParts(options.host(), self.port()), options.credentials(), replica)::close);
             StoreGauges.register(registry, tags, supervisor, directory);
             AdminServer admin = AdminServer.start(
                     options.host(),
