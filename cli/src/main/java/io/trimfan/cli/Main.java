@@ -1,6 +1,5 @@
 package io.trimfan.cli;
 
-import java.security.Security;
 import io.trimfan.cli.bench.BenchCommand;
 import io.trimfan.cli.catalog.CatalogCommand;
 import io.trimfan.cli.cluster.ClusterCommand;
@@ -16,6 +15,7 @@ import io.trimfan.cli.rollout.RolloutCommand;
 import io.trimfan.cli.store.StoreCommand;
 import io.trimfan.cli.topology.PartitionCommand;
 import io.trimfan.cli.topology.StatusCommand;
+import java.security.Security;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

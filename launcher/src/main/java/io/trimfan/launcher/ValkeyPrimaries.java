@@ -52,7 +52,8 @@ final class ValkeyPrimaries {
     private static long readPrimaryEpoch(Path server) throws IOException {
         return Files.readAllLines(server.resolve("nodes.conf")).stream()
                 .map(Splitter.on(' ')::splitToList)
-                .filter(words -> words.size() > CONFIG_EPOCH_INDEX && words.get(FLAGS_INDEX).startsWith("myself,master"))
+                .filter(words -> words.size() > CONFIG_EPOCH_INDEX
+                        && words.get(FLAGS_INDEX).startsWith("myself,master"))
                 .mapToLong(words -> Long.parseLong(words.get(CONFIG_EPOCH_INDEX)))
                 .findFirst()
                 .orElse(NOT_PRIMARY);

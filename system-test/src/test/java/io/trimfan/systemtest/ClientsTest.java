@@ -1,6 +1,5 @@
 package io.trimfan.systemtest;
 
-import io.trimfan.launcher.StoreSpec;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -12,6 +11,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.Json;
 import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.core.testing.Programs;
+import io.trimfan.launcher.StoreSpec;
 import io.trimfan.node.Role;
 import io.trimfan.root.scoring.MissingPartition;
 import java.io.IOException;

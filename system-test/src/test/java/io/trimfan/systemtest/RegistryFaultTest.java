@@ -93,7 +93,8 @@ class RegistryFaultTest {
             await().during(ELECTION_TIME)
                     .atMost(TestCluster.TIMEOUT)
                     .ignoreExceptions()
-                    .untilAsserted(() -> assertThat(cluster.readMetric(member, "trimfan_registry_elections_total")).isBetween(5.0, 30.0));
+                    .untilAsserted(() -> assertThat(cluster.readMetric(member, "trimfan_registry_elections_total"))
+                            .isBetween(5.0, 30.0));
         } finally {
             MoreFiles.deleteRecursively(blockedFile, RecursiveDeleteOption.ALLOW_INSECURE);
         }

@@ -34,7 +34,9 @@ class StartHostTest {
     @Test
     void startsOnlyTheNodesThatHaveExited() throws Exception {
         ProcessHandle first = startStoreNode("l2");
-        assertThat(directory.resolve("logs/store.log")).content().contains("store --id 8 --shard 1 --advertise l2:7400");
+        assertThat(directory.resolve("logs/store.log"))
+                .content()
+                .contains("store --id 8 --shard 1 --advertise l2:7400");
         assertThat(startStoreNode("l2")).isEqualTo(first);
 
         first.destroyForcibly();
@@ -51,10 +53,14 @@ class StartHostTest {
     }
 
     private ProcessHandle startStoreNode(String host) throws IOException, InterruptedException {
-        Programs.runProgram(new ProcessBuilder(SCRIPT, "layout.sh", host, "data", "logs").directory(directory.toFile()));
-        long pid = Long.parseLong(Files.readString(directory.resolve("logs/store.pid")).strip());
-        await().atMost(TestCluster.TIMEOUT).ignoreExceptions()
-                .until(() -> Files.readString(directory.resolve("logs/store.log")).contains(pid + " store"));
+        Programs.runProgram(
+                new ProcessBuilder(SCRIPT, "layout.sh", host, "data", "logs").directory(directory.toFile()));
+        long pid = Long.parseLong(
+                Files.readString(directory.resolve("logs/store.pid")).strip());
+        await().atMost(TestCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(() ->
+                        Files.readString(directory.resolve("logs/store.log")).contains(pid + " store"));
         return ProcessHandle.of(pid).orElseThrow();
     }
 }

@@ -1,7 +1,7 @@
 package io.trimfan.bench.check;
 
-import io.trimfan.bench.history.Trial;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import io.trimfan.bench.history.Trial;
 
 /**
  * The verdict on one request.

@@ -76,7 +76,13 @@ final class ResponseCheck {
                 tally.slowLeaves().put(exchange.stages().slowestLeaf(), 1L);
             }
         }
-        Outcome outcome = new Outcome(exchange.scheduledAt(), (float) (exchange.sendDelay() * 1000), (float) (exchange.latency() * 1000), kind, requiredBytes, unionBytes);
+        Outcome outcome = new Outcome(
+                exchange.scheduledAt(),
+                (float) (exchange.sendDelay() * 1000),
+                (float) (exchange.latency() * 1000),
+                kind,
+                requiredBytes,
+                unionBytes);
         tally.outcomes().add(outcome);
         if (!outcome.overlapsMeasurement()) {
             tally.requiredBytesByPartition().clear();

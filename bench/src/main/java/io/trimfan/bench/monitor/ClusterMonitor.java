@@ -1,11 +1,11 @@
 package io.trimfan.bench.monitor;
 
-import io.trimfan.bench.history.Trial;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.Maps;
 import io.trimfan.bench.history.BenchClock;
+import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.monitor.Measurements.LeafInterval;
 import io.trimfan.launcher.NodeRole;

@@ -1,8 +1,7 @@
 package io.trimfan.bench.report;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ImmutableMultiset;
-import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -47,12 +46,15 @@ final class LeafAudit {
 
     /** Returns bytes sent over required bytes for each leaf that had traffic in steady state. */
     Map<String, Double> computeByteRatios(List<Interval> disturbances) {
-        Multiset<Outcome.Kind> kinds = tally.outcomes().stream().filter(Outcome::overlapsMeasurement).map(Outcome::kind).collect(ImmutableMultiset.toImmutableMultiset());
+        Multiset<Outcome.Kind> kinds = tally.outcomes().stream()
+                .filter(Outcome::overlapsMeasurement)
+                .map(Outcome::kind)
+                .collect(ImmutableMultiset.toImmutableMultiset());
         int admittedCount = kinds.size() - kinds.count(Outcome.Kind.REFUSED);
         // A leaf may also have received requests that it did not answer, whose size the checker has not computed.
         double unansweredAllowance = (double) admittedCount / Math.max(1, kinds.count(Outcome.Kind.COMPLETE));
-        ListMultimap<String, LeafInterval> intervalsByPartition =
-                Multimaps.index(Iterables.filter(measurements.leafIntervals(), this::isAfterWarmUp), LeafInterval::partition);
+        ListMultimap<String, LeafInterval> intervalsByPartition = Multimaps.index(
+                Iterables.filter(measurements.leafIntervals(), this::isAfterWarmUp), LeafInterval::partition);
         Map<String, Double> ratioByLeaf = new TreeMap<>();
         for (int index = 0; index < trial.workload().partitionCount(); index++) {
             String partition = Workload.getPartitionName(index);

@@ -152,7 +152,8 @@ class ReportBuilderTest {
 
     @Test
     void requestsThatTheClientRepeatedDuringTheWarmUpAreNotSteadyState() {
-        trial.leafIntervals.add(new LeafInterval("p0-1", "p0", -5, -1, 2 * FIFTH_OF_LEAF_BYTES, 2 * FIFTH_OF_LEAF_BYTES, 0));
+        trial.leafIntervals.add(
+                new LeafInterval("p0-1", "p0", -5, -1, 2 * FIFTH_OF_LEAF_BYTES, 2 * FIFTH_OF_LEAF_BYTES, 0));
 
         assertThat(trial.buildReport().bytes().worstLeafRatio()).isEqualTo(1);
     }

@@ -1,7 +1,7 @@
 package io.trimfan.registry.server;
 
-import io.micrometer.core.instrument.FunctionCounter;
 import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.core.TrimfanException;
@@ -167,7 +167,8 @@ public final class RegistryServer implements AutoCloseable {
                                 peer,
                                 server -> server.getZKDatabase().getDataTree().cachedApproximateDataSize()))
                 .register(metrics);
-        FunctionCounter.builder("trimfan.registry.elections", peer, GatedQuorumPeer::getElectionCount).register(metrics);
+        FunctionCounter.builder("trimfan.registry.elections", peer, GatedQuorumPeer::getElectionCount)
+                .register(metrics);
         return metrics;
     }
 
