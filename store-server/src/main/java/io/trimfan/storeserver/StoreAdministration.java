@@ -12,6 +12,8 @@ import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.store.member.StoreMember;
+import io.trimfan.store.replicated.ReplicatedUri;
+import io.trimfan.store.replicated.StoreStatusClient;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.peer.PeerMethod;
 import java.nio.ByteBuffer;
@@ -26,7 +28,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,33 +54,40 @@ public final class StoreAdministration {
     /** The health of a store. {@code storeId} is null until the store is created. */
     public record StoreReport(@Nullable UUID storeId, List<ShardReport> shards) {}
 
-    private final List<HostAndPort> seeds;
+    private final ReplicatedUri uri;
     private final Credentials credentials;
-    private final Function<HostAndPort, NodeStatus> statusFetcher;
 
-    /** {@code seeds} are the client ports of any of the store's nodes. */
-    public StoreAdministration(
-            List<HostAndPort> seeds, Credentials credentials, Function<HostAndPort, NodeStatus> statusFetcher) {
-        this.seeds = seeds;
+    public StoreAdministration(ReplicatedUri uri, Credentials credentials) {
+        this.uri = uri;
         this.credentials = credentials;
-        this.statusFetcher = statusFetcher;
     }
 
-    /** Asks every member of the store that most of the seeds belong to. */
+    /** Asks every member of the store that the URI names, or else that most of its addresses belong to. */
     public StoreReport fetchReport() {
         Survey survey = new Survey();
-        List<NodeStatus> seedStatuses = survey.fetchStatuses(seeds.stream());
+        List<NodeStatus> seedStatuses = survey.fetchStatuses(uri.addresses().stream());
         if (seedStatuses.isEmpty()) {
             throw new TrimfanException(
-                    Code.UNAVAILABLE, "no node of the store responds: %s", survey.describeFailure(seeds.getFirst()));
+                    Code.UNAVAILABLE,
+                    "no node of the store responds: %s",
+                    survey.describeFailure(uri.addresses().getFirst()));
         }
         List<UUID> storeIds = seedStatuses.stream()
                 .map(NodeStatus::storeId)
                 .filter(Objects::nonNull)
                 .toList();
-        UUID storeId = storeIds.stream()
-                .max(Comparator.comparingInt(id -> Collections.frequency(storeIds, id)))
-                .orElse(null);
+        if (uri.storeId() != null && !storeIds.contains(uri.storeId())) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "the nodes belong to the stores %s, expected %s",
+                    storeIds,
+                    uri.storeId());
+        }
+        UUID storeId = uri.storeId() != null
+                ? uri.storeId()
+                : storeIds.stream()
+                        .max(Comparator.comparingInt(id -> Collections.frequency(storeIds, id)))
+                        .orElse(null);
         Predicate<NodeStatus> isInStore = status -> Objects.equals(status.storeId(), storeId);
         List<NodeStatus> statuses = survey
                 .fetchStatuses(seedStatuses.stream()
@@ -190,7 +198,9 @@ public final class StoreAdministration {
                 addresses
                         .filter(address -> !responses.containsKey(address))
                         .forEach(address -> responses.put(
-                                address, CompletableFuture.supplyAsync(() -> statusFetcher.apply(address), executor)));
+                                address,
+                                CompletableFuture.supplyAsync(
+                                        () -> StoreStatusClient.fetchStatus(address, credentials), executor)));
             }
             return responses.values().stream()
                     .filter(response -> !response.isCompletedExceptionally())

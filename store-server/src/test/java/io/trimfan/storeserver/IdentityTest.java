@@ -6,13 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.HostAndPort;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.trimfan.core.catalog.Scope;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
 import io.trimfan.node.TlsFiles;
+import io.trimfan.store.EntityWrite;
+import io.trimfan.store.FeatureStore;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.StoreMember;
+import io.trimfan.store.replicated.ReplicatedUri;
+import io.trimfan.store.replicated.StoreStatusClient;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.peer.PeerMethod;
 import java.io.IOException;
@@ -113,6 +119,37 @@ final class IdentityTest {
                     .hasMessageContaining("requires the admin token");
             assertThatThrownBy(() -> callNode(credentials, member, identity.withNodeId(2), PeerMethod.APPEND_ENTRIES))
                     .hasMessageContaining("the address belongs to node 1");
+        }
+    }
+
+    @Test
+    void clientsNeedTlsAndTheTokenOfEachOperation() throws Exception {
+        TlsFiles tls = createTlsFiles();
+        Credentials credentials = Credentials.generate(tls);
+        List<EntityWrite> writes = List.of(new EntityWrite(7, List.of(TestRows.GROUP)));
+        try (TestStore store = new TestStore(directory, 1)) {
+            store.setCredentials(credentials);
+            store.startAll();
+            try (FeatureStore writer = FeatureStore.open(store.getUri(), credentials);
+                    FeatureStore reader = FeatureStore.open(store.getUri(), credentials.selectRoles(Role.NODE))) {
+                long revision = writer.writeRows(Scope.CANDIDATE, writes).join()[0];
+                assertThatThrownBy(
+                                () -> reader.writeRows(Scope.CANDIDATE, writes).join())
+                        .hasMessageContaining("write token");
+                assertThat(reader.fetchRows(Scope.CANDIDATE, new long[] {7})
+                                .join()[0]
+                                .getRevision())
+                        .isEqualTo(revision);
+            }
+            HostAndPort address =
+                    ReplicatedUri.parse(store.getUri()).addresses().getFirst();
+
+            assertThatThrownBy(() -> StoreStatusClient.fetchStatus(address, Credentials.generate(tls)))
+                    .hasMessageContaining("node token");
+            assertThatThrownBy(() -> StoreStatusClient.fetchStatus(address, Credentials.generate(null)))
+                    .hasMessageContaining("TLS");
+            assertThatThrownBy(() -> StoreStatusClient.fetchStatus(address, Credentials.generate(createTlsFiles())))
+                    .hasMessageContaining("PKIX");
         }
     }
 

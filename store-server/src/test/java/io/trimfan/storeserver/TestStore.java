@@ -2,11 +2,11 @@ package io.trimfan.storeserver;
 
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.net.HostAndPort;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.store.member.StoreMember;
+import io.trimfan.store.replicated.ReplicatedUri;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -128,16 +128,7 @@ public final class TestStore implements AutoCloseable {
     }
 
     StoreAdministration createAdmin() {
-        return new StoreAdministration(
-                founders.stream()
-                        .map(f -> HostAndPort.fromParts(f.host(), f.port()))
-                        .toList(),
-                credentials,
-                a -> getStatus(members.values().stream()
-                        .filter(m -> m.port() == a.getPort())
-                        .findAny()
-                        .orElseThrow()
-                        .id()));
+        return new StoreAdministration(ReplicatedUri.parse(getUri()), credentials);
     }
 
     ShardReplica getReplica(int nodeId) {

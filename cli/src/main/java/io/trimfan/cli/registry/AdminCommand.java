@@ -2,15 +2,15 @@ package io.trimfan.cli.registry;
 
 import io.trimfan.cli.store.AcceptRestoreCommand;
 import io.trimfan.cli.store.ForgetReplicasCommand;
-import io.trimfan.cli.store.MoveSlotsCommand;
+import io.trimfan.cli.store.OverrideGuardCommand;
+import io.trimfan.cli.store.ReplaceVoterCommand;
 import io.trimfan.cli.store.StoreStatusCommand;
 import picocli.CommandLine.Command;
 
 /** {@code trimfan admin}. */
 @Command(
         name = "admin",
-        description =
-                "Back up, restore, clean up and recover the registry, and check, recover and reshard the feature store.",
+        description = "Back up, restore, clean up and recover the registry, and check and recover the feature store.",
         subcommands = {
             BackupCommand.class,
             RestoreCommand.class,
@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
             StoreStatusCommand.class,
             AcceptRestoreCommand.class,
             ForgetReplicasCommand.class,
-            MoveSlotsCommand.class
+            ReplaceVoterCommand.class,
+            OverrideGuardCommand.class
         })
 public final class AdminCommand {}

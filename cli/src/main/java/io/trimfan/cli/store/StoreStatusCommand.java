@@ -7,7 +7,7 @@ import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "store-status", description = "Show whether each shard of the feature store can be trusted.")
+@Command(name = "store-status", description = "Show whether each shard of the feature store can be read and written.")
 public final class StoreStatusCommand implements Runnable {
     record ShardStatus(String primary, List<String> replicas, int slotCount, String state, String detail) {}
 
@@ -19,6 +19,11 @@ public final class StoreStatusCommand implements Runnable {
 
     @Override
     public void run() {
+        if (store.isReplicated()) {
+            ReplicatedStatusPrinter.printReport(
+                    output, store.createAdministration().fetchReport());
+            return;
+        }
         try (StoreAdmin admin = store.openAdmin()) {
             List<ShardStatus> shards = admin.fetchShardStates().stream()
                     .map(shard -> new ShardStatus(

@@ -1,7 +1,11 @@
 package io.trimfan.cli.store;
 
 import io.trimfan.cli.ClusterOption;
+import io.trimfan.node.Credentials;
+import io.trimfan.store.replicated.ReplicatedUri;
 import io.trimfan.store.valkey.StoreAdmin;
+import io.trimfan.storeserver.StoreAdministration;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,8 +18,27 @@ final class StoreUriOption {
     @Option(names = "--feature-store", paramLabel = "URI", description = "Use this store instead of the cluster's.")
     private @Nullable String storeUri;
 
+    @Option(names = "--credentials", paramLabel = "FILE", description = "The credentials for --feature-store.")
+    private @Nullable Path credentialsFile;
+
+    boolean isReplicated() {
+        return getUri().startsWith(ReplicatedUri.PREFIX);
+    }
+
+    /** For a replicated store. */
+    StoreAdministration createAdministration() {
+        Credentials credentials = storeUri != null || credentialsFile != null
+                ? Credentials.load(credentialsFile)
+                : cluster.readClusterFile().loadCredentials();
+        return new StoreAdministration(ReplicatedUri.parse(getUri()), credentials);
+    }
+
+    /** For a Valkey or Redis server. */
     StoreAdmin openAdmin() {
-        return StoreAdmin.open(
-                storeUri != null ? storeUri : cluster.readClusterFile().featureStore());
+        return StoreAdmin.open(getUri());
+    }
+
+    private String getUri() {
+        return storeUri != null ? storeUri : cluster.readClusterFile().featureStore();
     }
 }

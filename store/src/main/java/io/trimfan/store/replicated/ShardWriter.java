@@ -31,6 +31,11 @@ final class ShardWriter {
     private static final long ATTEMPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
     private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+    /** A failover is over by then, so a shard that still does not answer may be overloaded, and is retried less often. */
+    private static final long BACKOFF_AFTER_NANOS = SECONDS.toNanos(3);
+
+    private static final int BACKOFF_FACTOR = 4;
+
     private final UUID writerId = UUID.randomUUID();
     private final int shard;
     private final ConnectionPool pool;
@@ -77,6 +82,10 @@ final class ShardWriter {
         private final CompletableFuture<List<Reply.Committed>> result = new CompletableFuture<>();
         private int firstPendingIndex;
         private int nextIndex;
+
+        /** A retry sends one batch until that is committed, since every copy of a batch takes space in the log. */
+        private int windowSize = MAX_IN_FLIGHT_COUNT;
+
         private long progressNanos = scheduler.getNanoTime();
         private @Nullable NodeConnection replica;
         private @Nullable Throwable lastFailure;
@@ -107,12 +116,16 @@ final class ShardWriter {
                 result.complete(List.copyOf(replies.values()));
             }
             if (!result.isDone()) {
+                int factor = scheduler.getNanoTime() - progressNanos < BACKOFF_AFTER_NANOS ? 1 : BACKOFF_FACTOR;
                 timer = scheduler.schedule(
-                        replica == null ? RETRY_DELAY_NANOS : ATTEMPT_TIMEOUT_NANOS, this::startAttempt);
+                        factor * (replica == null ? RETRY_DELAY_NANOS : ATTEMPT_TIMEOUT_NANOS), () -> {
+                            windowSize = 1;
+                            startAttempt();
+                        });
             }
             while (!result.isDone()
                     && replica != null
-                    && nextIndex < Math.min(batches.size(), firstPendingIndex + MAX_IN_FLIGHT_COUNT)) {
+                    && nextIndex < Math.min(batches.size(), firstPendingIndex + windowSize)) {
                 sendBatch(replica, nextIndex++);
             }
         }
@@ -139,6 +152,7 @@ final class ShardWriter {
             replies.putIfAbsent(index, reply);
             while (replies.containsKey(firstPendingIndex)) {
                 firstPendingIndex++;
+                windowSize = MAX_IN_FLIGHT_COUNT;
                 progressNanos = scheduler.getNanoTime();
             }
             nextIndex = Math.max(nextIndex, firstPendingIndex);
