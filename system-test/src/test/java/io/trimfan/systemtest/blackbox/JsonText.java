@@ -4,7 +4,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 
 /** JSON with decimals parsed exactly, so that a score is rounded to float32 only once. */
 public final class JsonText {
@@ -17,6 +19,23 @@ public final class JsonText {
         try {
             return MAPPER.readTree(text);
         } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static JsonNode readFile(Path file) {
+        try {
+            return MAPPER.readTree(file.toFile());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static Path writeFile(Path file, Object value) {
+        try {
+            MAPPER.writeValue(file.toFile(), value);
+            return file;
+        } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }

@@ -3,6 +3,7 @@ package io.trimfan.systemtest.blackbox;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Sleeps and concurrent actions without checked exceptions. */
@@ -15,6 +16,18 @@ public final class Threads {
         } catch (InterruptedException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    /** Polls {@code condition}, and returns whether it became true within {@code timeout}. */
+    public static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+        long endNanos = System.nanoTime() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() > endNanos) {
+                return false;
+            }
+            sleepFor(Duration.ofMillis(200));
+        }
+        return true;
     }
 
     /** Runs {@code action} on a thread per element, and throws after all have ended if one failed. */

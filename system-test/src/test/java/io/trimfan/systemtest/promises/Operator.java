@@ -1,7 +1,7 @@
 package io.trimfan.systemtest.promises;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.trimfan.systemtest.blackbox.BlackBoxCluster.CommandResult;
+import io.trimfan.systemtest.blackbox.Commands.CommandResult;
 import io.trimfan.systemtest.promises.History.Rollout;
 import io.trimfan.systemtest.promises.History.Version;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.trimfan.systemtest.promises;
 import static io.trimfan.systemtest.blackbox.Threads.sleepFor;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.trimfan.systemtest.blackbox.BlackBoxCluster.CommandResult;
+import io.trimfan.systemtest.blackbox.Commands.CommandResult;
 import io.trimfan.systemtest.promises.History.ByteWindow;
 import io.trimfan.systemtest.promises.History.Outage;
 import io.trimfan.systemtest.promises.Promise.Violation;

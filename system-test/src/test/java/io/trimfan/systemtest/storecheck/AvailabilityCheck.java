@@ -1,171 +1,165 @@
 package io.trimfan.systemtest.storecheck;
 
+import static io.trimfan.systemtest.storecheck.StoreHistory.formatTime;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.partitioningBy;
 
 import io.trimfan.systemtest.blackbox.Call;
 import io.trimfan.systemtest.storecheck.StoreHistory.Change;
 import io.trimfan.systemtest.storecheck.StoreHistory.Exchange;
 import io.trimfan.systemtest.storecheck.StoreHistory.FaultWindow;
-import io.trimfan.systemtest.storecheck.StoreHistory.Register;
-import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import io.trimfan.systemtest.storecheck.StorePromise.Violation;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Checks that reads continue and writes resume, wherever no fault excuses a failure. */
 final class AvailabilityCheck {
-    private static final double MAX_FAILED_FRACTION = 0.001;
-    private static final long MAX_WRITE_GAP_NANOS = SECONDS.toNanos(10);
-    private static final long MAX_UNAFFECTED_WRITE_GAP_NANOS = SECONDS.toNanos(2);
+    private static final long MAX_WRITE_STALL_NANOS = SECONDS.toNanos(3);
 
-    /** A time in which one root acknowledged no write of one probe, although its writer kept trying. */
-    private record Gap(String root, Register probe, long startNanos, long endNanos) {
+    /** The time from a probe's first write after an acknowledgement until its next acknowledgement. */
+    record Stall(String root, int shard, long startNanos, long endNanos) {
         long getNanos() {
             return endNanos - startNanos;
+        }
+
+        @Override
+        public String toString() {
+            return "%s acknowledged no write to shard %d for %.1f s from %s"
+                    .formatted(root, shard, getNanos() / 1e9, formatTime(startNanos));
         }
     }
 
     private final StoreHistory history;
-    private final List<FaultWindow> faultsByStart;
-    private final List<Call> requests;
-    private final List<Call> failedRequests;
-    private final List<List<Gap>> gapsByProbe;
+    private final List<Read> failedReads;
+    private final List<Read> unprovenAbsences;
+    private final List<Stall> stalls;
 
-    AvailabilityCheck(StoreHistory history, List<Read> reads, ReadCheck readCheck) {
+    /** Considers the writes from {@code startNanos} on. */
+    AvailabilityCheck(StoreHistory history, long startNanos, List<Read> reads, ReadCheck readCheck) {
         this.history = history;
-        faultsByStart = history.faults().stream()
-                .sorted(Comparator.comparingLong(FaultWindow::startNanos))
-                .toList();
-        Set<Exchange> failedExchanges = reads.stream()
-                .filter(read -> read.stamp() == Read.FAILED && !isExcused(read) && !readCheck.mayLackGroup(read))
-                .map(Read::exchange)
-                .collect(toCollection(() -> Collections.newSetFromMap(new IdentityHashMap<>())));
-        requests = selectUnexcused(history.exchanges().stream());
-        failedRequests = selectUnexcused(failedExchanges.stream());
-        gapsByProbe = history.changes().stream()
-                .filter(change -> change.register().group() == Group.CONTENT
+        Map<Boolean, List<Read>> failuresByAbsence = reads.stream()
+                .filter(read -> read.stamp() == Read.FAILED && !read.exchange().audit() && !isExcused(read))
+                .sorted(Comparator.comparingLong(read -> read.getCall().startNanos()))
+                .collect(partitioningBy(read -> readCheck.mayLackGroup(read) && !isHealthy(read.getCall())));
+        failedReads = failuresByAbsence.get(false);
+        unprovenAbsences = failuresByAbsence.get(true);
+        stalls = history.changes().stream()
+                .filter(change -> change.call().startNanos() >= startNanos
+                        && change.register().group() == Group.CONTENT
                         && EntityRange.PROBES.contains(change.register().id()))
-                .collect(groupingBy(
-                        change -> change.call().root() + " " + change.register().id()))
+                .collect(groupingBy(change -> Map.entry(change.call().root(), change.register())))
                 .values()
                 .stream()
-                .map(this::findGaps)
+                .flatMap(attempts -> findStalls(attempts).stream())
+                .sorted(Comparator.comparingLong(Stall::startNanos))
                 .toList();
     }
 
     List<Violation> findViolations() {
         List<Violation> violations = new ArrayList<>();
-        if (requests.isEmpty() || failedRequests.size() > MAX_FAILED_FRACTION * requests.size()) {
-            violations.add(new Violation(StorePromise.READS_CONTINUE, describeReads()));
+        if (!failedReads.isEmpty()) {
+            violations.add(new Violation(
+                    StorePromise.READS_CONTINUE,
+                    "%d requests lacked a row that exists. First: %s. Last: %s"
+                            .formatted(
+                                    countRequests(failedReads.stream()),
+                                    describeFailure(failedReads.getFirst()),
+                                    describeFailure(failedReads.getLast()))));
         }
-        gapsByProbe.stream()
-                .flatMap(List::stream)
-                .filter(gap -> gap.getNanos() > MAX_WRITE_GAP_NANOS)
-                .sorted(Comparator.comparingLong(Gap::getNanos).reversed())
-                .forEach(gap -> violations.add(new Violation(
-                        StorePromise.WRITES_RESUME,
-                        "%s acknowledged no write of %s for %.1f s, until %s"
-                                .formatted(
-                                        gap.root, gap.probe, gap.getNanos() / 1e9, history.formatTime(gap.endNanos)))));
-        for (FaultWindow fault : history.faults()) {
-            for (String root : Workload.ROOTS) {
-                LongSummaryStatistics gaps = measureGaps(fault, List.of(root));
-                if ((fault.severity() == Severity.SINGLE || fault.severity() == Severity.SHARD)
-                        && gaps.getCount() > 0
-                        && gaps.getMin() > MAX_UNAFFECTED_WRITE_GAP_NANOS
-                        && !isExcused(root, fault.startNanos(), fault.endNanos())) {
-                    violations.add(new Violation(
-                            StorePromise.SHARD_ISOLATION,
-                            "on %s, the writes of every probe stopped for at least %.1f s, after %s"
-                                    .formatted(root, gaps.getMin() / 1e9, history.formatTime(fault.startNanos()))));
-                }
-            }
-        }
+        findStallsOver(MAX_WRITE_STALL_NANOS)
+                .forEach(stall -> violations.add(new Violation(StorePromise.WRITES_RESUME, stall.toString())));
         return violations;
     }
 
-    String describeReads() {
-        return "%,d of %,d requests without an excusing fault lacked a row that exists"
-                .formatted(failedRequests.size(), requests.size());
+    Stream<Stall> findStallsOver(long nanos) {
+        return stalls.stream().filter(stall -> stall.getNanos() > nanos);
     }
 
-    /** Returns the failed requests that {@code fault} does not excuse, and the range of the probes' longest gaps. */
+    /** Returns one line with what {@code fault} cost, leaving out what it excuses. */
     String describeFault(FaultWindow fault) {
-        LongSummaryStatistics gaps = measureGaps(fault, Workload.ROOTS);
-        return "%6.1f s to %6.1f s  %4d failed requests  write gaps %4.1f to %4.1f s  %s"
+        long stallNanos = stalls.stream()
+                .filter(stall -> fault.overlaps(stall.startNanos, stall.endNanos))
+                .mapToLong(Stall::getNanos)
+                .max()
+                .orElse(0);
+        long latencyNanos = history.exchanges().stream()
+                .map(Exchange::call)
+                .filter(call -> fault.overlaps(call.startNanos(), call.endNanos()))
+                .mapToLong(call -> call.endNanos() - call.startNanos())
+                .max()
+                .orElse(0);
+        return "%s for %4.1f s: write stall %3.1f s, slowest request %4.0f ms, %d failed, %3d with unproven absence: %s"
                 .formatted(
-                        (fault.startNanos() - history.originNanos()) / 1e9,
-                        (fault.endNanos() - history.originNanos()) / 1e9,
-                        failedRequests.stream()
-                                .filter(call -> fault.overlaps(call.startNanos(), call.endNanos()))
-                                .count(),
-                        gaps.getCount() == 0 ? 0 : gaps.getMin() / 1e9,
-                        gaps.getCount() == 0 ? 0 : gaps.getMax() / 1e9,
+                        formatTime(fault.startNanos()),
+                        (fault.endNanos() - fault.startNanos()) / 1e9,
+                        stallNanos / 1e9,
+                        latencyNanos / 1e6,
+                        countRequests(selectDuring(fault, failedReads)),
+                        countRequests(selectDuring(fault, unprovenAbsences)),
                         fault.description());
     }
 
-    /** Summarizes each probe's longest gap during {@code fault}, leaving out the probes of a failed shard. */
-    private LongSummaryStatistics measureGaps(FaultWindow fault, List<String> roots) {
-        return gapsByProbe.stream()
-                .flatMapToLong(gaps -> gaps.stream()
-                        .filter(gap -> roots.contains(gap.root) && fault.overlaps(gap.startNanos, gap.endNanos))
-                        .filter(gap -> fault.severity() != Severity.SHARD || !fault.excusesFailure(gap.root, gap.probe))
-                        .mapToLong(Gap::getNanos)
-                        .max()
-                        .stream())
-                .summaryStatistics();
-    }
-
-    /** Returns the gaps between one probe's acknowledgements, without the parts that a fault excuses. */
-    private List<Gap> findGaps(List<Change> attempts) {
-        List<Gap> gaps = new ArrayList<>();
-        Change first = attempts.getFirst();
-        String root = first.call().root();
-        long startNanos = first.call().startNanos();
+    /** Returns the stalls of one probe, without the parts that a fault excuses. */
+    private List<Stall> findStalls(List<Change> attempts) {
+        List<Stall> result = new ArrayList<>();
+        String root = attempts.getFirst().call().root();
+        int shard = attempts.getFirst().register().computeShard(history.shardCount());
+        long startNanos = Long.MAX_VALUE;
         for (Change attempt : attempts) {
+            startNanos = Math.min(startNanos, attempt.call().startNanos());
             long endNanos = attempt.call().endNanos();
             if (attempt.call().isSuccessful() || attempt.equals(attempts.getLast())) {
-                for (FaultWindow fault : faultsByStart) {
-                    if (fault.excusesFailure(root, first.register())
+                for (FaultWindow fault : history.faults()) {
+                    if (fault.excusesWrite(root, shard)
                             && fault.startNanos() < endNanos
                             && fault.endNanos() > startNanos) {
-                        gaps.add(new Gap(root, first.register(), startNanos, fault.startNanos()));
+                        result.add(new Stall(root, shard, startNanos, fault.startNanos()));
                         startNanos = fault.endNanos();
                     }
                 }
-                gaps.add(new Gap(root, first.register(), startNanos, endNanos));
-                startNanos = endNanos;
+                result.add(new Stall(root, shard, startNanos, endNanos));
+                startNanos = Long.MAX_VALUE;
             }
         }
-        gaps.removeIf(gap -> gap.getNanos() <= 0);
-        return gaps;
+        result.removeIf(stall -> stall.getNanos() <= 0);
+        return result;
     }
 
-    private List<Call> selectUnexcused(Stream<Exchange> exchanges) {
-        return exchanges
-                .filter(exchange -> !exchange.audit())
-                .map(Exchange::call)
-                .filter(call -> !isExcused(call.root(), call.startNanos(), call.endNanos()))
-                .toList();
+    private String describeFailure(Read read) {
+        Call call = read.getCall();
+        return "%s on shard %d, through %s at %s, status %d after %.0f ms"
+                .formatted(
+                        read.register(),
+                        read.register().computeShard(history.shardCount()),
+                        call.root(),
+                        formatTime(call.startNanos()),
+                        call.status(),
+                        (call.endNanos() - call.startNanos()) / 1e6);
+    }
+
+    private static Stream<Read> selectDuring(FaultWindow fault, List<Read> reads) {
+        return reads.stream()
+                .filter(read -> fault.overlaps(
+                        read.getCall().startNanos(), read.getCall().endNanos()));
+    }
+
+    private static long countRequests(Stream<Read> reads) {
+        return reads.map(Read::getCall).distinct().count();
+    }
+
+    private boolean isHealthy(Call call) {
+        return history.isHealthy(call.root(), call.startNanos(), call.endNanos());
     }
 
     private boolean isExcused(Read read) {
         Call call = read.getCall();
+        int shard = read.register().computeShard(history.shardCount());
         return history.faults().stream()
-                .anyMatch(fault -> fault.overlaps(call.startNanos(), call.endNanos())
-                        && fault.excusesFailure(call.root(), read.register()));
-    }
-
-    private boolean isExcused(String root, long fromNanos, long toNanos) {
-        return history.faults().stream()
-                .anyMatch(fault -> fault.excusesAllFailures(root) && fault.overlaps(fromNanos, toNanos));
+                .anyMatch(fault ->
+                        fault.overlaps(call.startNanos(), call.endNanos()) && fault.excusesRead(call.root(), shard));
     }
 }

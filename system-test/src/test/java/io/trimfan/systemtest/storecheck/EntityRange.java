@@ -6,19 +6,22 @@ import java.util.stream.LongStream;
 
 /** The IDs of one kind of entity in the workload. */
 record EntityRange(long firstId, int count) {
-    static final EntityRange USERS = new EntityRange(0, 200);
+    /** Above the IDs of the benchmark workloads, whose rows may be in the same store. */
+    private static final long BASE_ID = 1_000_000_000_000L;
+
+    static final EntityRange USERS = new EntityRange(BASE_ID, 200);
 
     /** Read often, so they stay cached, and changed between several times a second and once in minutes. */
-    static final EntityRange HOT = new EntityRange(0, 2000);
+    static final EntityRange HOT = new EntityRange(BASE_ID, 2000);
 
     /** Too many for a root's cache, so that most requests need the store. */
-    static final EntityRange COLD = new EntityRange(100_000, 50_000);
+    static final EntityRange COLD = new EntityRange(BASE_ID + 100_000, 50_000);
 
-    /** Each is written alone and continually, to time the outages of writes. Every shard has some. */
-    static final EntityRange PROBES = new EntityRange(200_000, 12);
+    /** One of these per shard is written alone and continually, to time the outages of writes. */
+    static final EntityRange PROBES = new EntityRange(BASE_ID + 200_000, 1000);
 
     /** Changed at most twice and read only by audits, so that neither a later write nor a cache can hide a loss. */
-    static final EntityRange ARCHIVE = new EntityRange(1_000_000, 10_000_000);
+    static final EntityRange ARCHIVE = new EntityRange(BASE_ID + 1_000_000, 10_000_000);
 
     boolean contains(long id) {
         return id >= firstId && id < firstId + count;

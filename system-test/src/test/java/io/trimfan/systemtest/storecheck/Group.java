@@ -25,6 +25,9 @@ enum Group {
 
     static final List<Group> CANDIDATE_GROUPS = List.of(CONTENT, ENGAGEMENT);
 
+    static final List<String> PARTITIONS =
+            Stream.of(values()).map(Group::getPartition).toList();
+
     private static final int DIMENSION = 16;
 
     private final String scope;
@@ -59,7 +62,7 @@ enum Group {
 
     /** Returns the name of the group, of its feature and of its model. */
     String getName() {
-        return name().toLowerCase(Locale.ROOT);
+        return "check_" + name().toLowerCase(Locale.ROOT);
     }
 
     String getPartition() {

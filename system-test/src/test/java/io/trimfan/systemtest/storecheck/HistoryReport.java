@@ -1,25 +1,27 @@
 package io.trimfan.systemtest.storecheck;
 
-import io.trimfan.systemtest.storecheck.StoreHistory.Change;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.trimfan.systemtest.storecheck.StorePromise.Violation;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Applies every check to a history, and describes what the run measured. */
+/** Applies every check to one schedule's part of a history, and describes what it measured. */
 final class HistoryReport {
     private final StoreHistory history;
+    private final long startNanos;
     private final List<Read> reads;
     private final ReadCheck readCheck;
     private final AvailabilityCheck availabilityCheck;
 
-    HistoryReport(StoreHistory history) {
+    HistoryReport(StoreHistory history, long startNanos) {
         this.history = history;
-        reads = List.copyOf(history.exchanges()).parallelStream()
+        this.startNanos = startNanos;
+        reads = history.exchanges().stream()
                 .flatMap(exchange -> Read.parseExchange(exchange).stream())
                 .toList();
         readCheck = new ReadCheck(history, reads);
-        availabilityCheck = new AvailabilityCheck(history, reads, readCheck);
+        availabilityCheck = new AvailabilityCheck(history, startNanos, reads, readCheck);
     }
 
     List<Violation> findViolations() {
@@ -32,27 +34,28 @@ final class HistoryReport {
     }
 
     void printFigures() {
-        history.faults().forEach(fault -> System.out.println(availabilityCheck.describeFault(fault)));
+        history.faults().stream()
+                .filter(fault -> fault.startNanos() >= startNanos)
+                .forEach(fault -> System.out.println("  " + availabilityCheck.describeFault(fault)));
+        availabilityCheck.findStallsOver(SECONDS.toNanos(2)).forEach(stall -> System.out.println("  " + stall));
         System.out.printf(
-                "%,d acknowledged writes, %,d acknowledged deletions and %,d failed changes of a group%n",
-                countChanges(change -> change.call().isSuccessful() && change.stamp() != StoreHistory.ABSENT),
-                countChanges(change -> change.call().isSuccessful() && change.stamp() == StoreHistory.ABSENT),
-                countChanges(change -> !change.call().isSuccessful()));
-        System.out.printf(
-                "%,d requests with %,d scores, of which %,d in the audit%n",
+                "  %d changes acknowledged, %d failed (%d applied after a later one); %d requests, %d scores, %d audited;"
+                        + " row age without a fault %.2f s%n",
+                countChanges(true),
+                countChanges(false),
+                readCheck.countLateFailedWrites(),
                 history.exchanges().size(),
                 reads.stream().filter(read -> read.stamp() > 0).count(),
                 reads.stream()
                         .filter(read -> read.stamp() > 0 && read.exchange().audit())
-                        .count());
-        System.out.println(availabilityCheck.describeReads());
-        System.out.printf(
-                "Without a fault, a superseded row was used for at most %.3f s%n",
+                        .count(),
                 readCheck.measureMaxHealthyAgeNanos() / 1e9);
-        System.out.printf("%,d failed writes took effect after a later change%n", readCheck.countLateFailedWrites());
     }
 
-    private long countChanges(Predicate<Change> filter) {
-        return history.changes().stream().filter(filter).count();
+    private long countChanges(boolean isSuccessful) {
+        return history.changes().stream()
+                .filter(change -> change.call().startNanos() >= startNanos
+                        && change.call().isSuccessful() == isSuccessful)
+                .count();
     }
 }

@@ -7,7 +7,6 @@ import static io.trimfan.systemtest.storecheck.StorePromise.NO_STALE_ROW;
 import static io.trimfan.systemtest.storecheck.StorePromise.OWN_WRITES;
 import static io.trimfan.systemtest.storecheck.StorePromise.PROMPT_CHANGES;
 import static io.trimfan.systemtest.storecheck.StorePromise.READS_CONTINUE;
-import static io.trimfan.systemtest.storecheck.StorePromise.SHARD_ISOLATION;
 import static io.trimfan.systemtest.storecheck.StorePromise.WRITES_RESUME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,12 +15,9 @@ import io.trimfan.systemtest.storecheck.StoreHistory.Change;
 import io.trimfan.systemtest.storecheck.StoreHistory.Exchange;
 import io.trimfan.systemtest.storecheck.StoreHistory.FaultWindow;
 import io.trimfan.systemtest.storecheck.StoreHistory.Register;
-import io.trimfan.systemtest.storecheck.StoreHistory.Restore;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import io.trimfan.systemtest.storecheck.StorePromise.Violation;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +30,7 @@ class HistoryReportTest {
     private static final Register REGISTER = new Register(Group.CONTENT, ID);
     private static final int USER_STAMP = 999;
 
-    private final StoreHistory history = new StoreHistory(0);
+    private final StoreHistory history = new StoreHistory(1);
 
     @BeforeEach
     void writeAndReadFirstRow() {
@@ -140,33 +136,14 @@ class HistoryReportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"55, 1, NO_STALE_ROW", "62, 1,", "90, 2,", "92, 2, NO_STALE_ROW"})
-    void acceptedRestoreIsAChange(double seconds, int stamp, StorePromise expected) {
-        addChange(2, 10, 11, 200);
-        addRestore(REGISTER.computeSlot());
-        addRead("r1", seconds, stamp);
-        assertThat(findBrokenPromises()).isEqualTo(expected == null ? List.of() : List.of(expected));
-    }
-
-    @Test
-    void restoreExcusesNoLossOnAnotherShard() {
-        addChange(2, 10, 11, 200);
-        addRestore(REGISTER.computeSlot() + 1);
-        addAudit(100, 1);
-        assertThat(findBrokenPromises()).containsExactly(NO_LOSS);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {2, 52})
-    void restoreExcusesNoLossFromBeforeItsBackupOrAfterItsStop(int seconds) {
-        addChange(2, seconds, seconds + 1, 200);
-        addRestore(REGISTER.computeSlot());
-        addAudit(100, 1);
-        assertThat(findBrokenPromises()).containsExactly(NO_LOSS);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"SINGLE, 15, true", "STORE, 21.9, false", "STORE, 22.1, true", "ROOT, 15, true", "SHARD, 15, false"})
+    @CsvSource({
+        "SINGLE, 15, true",
+        "STORE, 21.9, false",
+        "STORE, 22.1, true",
+        "ROOT, 15, true",
+        "SHARD, 15, false",
+        "MAJORITY, 15, true"
+    })
     void failedFetchNeedsAnExcusingFault(Severity severity, double seconds, boolean isViolation) {
         addFault(severity, 10, 20);
         addResponse("r1", seconds, formatUnscored("FETCH_FAILED"), null, false);
@@ -175,53 +152,47 @@ class HistoryReportTest {
 
     @ParameterizedTest
     @CsvSource({
-        "SINGLE, 19.9, false",
-        "SINGLE, 20.1, true",
-        "STORE, 24.9, false",
-        "STORE, 25.1, true",
-        "SHARD, 20.1, true"
+        "SINGLE, 13, false",
+        "SINGLE, 13.2, true",
+        "STORE, 17.9, false",
+        "MAJORITY, 17.9, false",
+        "SHARD, 18.1, true"
     })
-    void writesResumeWithin10Seconds(Severity severity, double resumeSeconds, boolean isViolation) {
+    void writesResumeWithin3Seconds(Severity severity, double resumeSeconds, boolean isViolation) {
         addFault(severity, 10, 15);
-        IntStream.range(9, 30).forEach(second -> addProbe(0, second, 200));
-        addProbe(1, 10, 200);
-        addProbe(1, 14, 503);
-        addProbe(1, resumeSeconds, 200);
+        addProbe(10, 200);
+        addProbe(10.1, 503);
+        addProbe(resumeSeconds, 200);
         assertThat(findBrokenPromises()).isEqualTo(isViolation ? List.of(WRITES_RESUME) : List.of());
     }
 
     @Test
     void faultOfAnotherShardExcusesNoFailedFetch() {
-        Set<Integer> slots = Set.of(REGISTER.computeSlot() + 1);
-        history.faults().add(new FaultWindow("fault", Severity.SHARD, null, slots, toNanos(10), toNanos(20)));
+        history.faults().add(new FaultWindow("fault", Severity.SHARD, 1, toNanos(10), toNanos(20)));
         addResponse("r1", 15, formatUnscored("FETCH_FAILED"), null, false);
         assertThat(findBrokenPromises()).containsExactly(READS_CONTINUE);
     }
 
     @Test
     void writesThatNeverResumeAreFound() {
-        addProbe(0, 10, 200);
-        addProbe(0, 21, 503);
+        addProbe(10, 200);
+        addProbe(11, 503);
+        addProbe(15, 503);
         assertThat(findBrokenPromises()).containsExactly(WRITES_RESUME);
     }
 
     @Test
-    void singleFaultMustNotStopEveryProbe() {
-        addFault(Severity.SINGLE, 10, 15);
-        for (int probeIndex = 0; probeIndex < 2; probeIndex++) {
-            addProbe(probeIndex, 10, 200);
-            addProbe(probeIndex, 13, 200);
-        }
-        assertThat(findBrokenPromises()).containsExactly(SHARD_ISOLATION);
-    }
-
-    @Test
-    void slotIsTheOneThatClusterKeyslotReturns() {
-        assertThat(REGISTER.computeSlot()).isEqualTo(8934);
+    void absenceMayBeUnprovenOnlyDuringAFault() {
+        addChange(ABSENT, 2, 3, 200);
+        addFault(Severity.SINGLE, 10, 20);
+        addResponse("r1", 15, formatUnscored("FETCH_FAILED"), null, false);
+        assertThat(findBrokenPromises()).isEmpty();
+        addResponse("r1", 23, formatUnscored("FETCH_FAILED"), null, false);
+        assertThat(findBrokenPromises()).containsExactly(READS_CONTINUE);
     }
 
     private List<StorePromise> findBrokenPromises() {
-        return new HistoryReport(history)
+        return new HistoryReport(history, 0)
                 .findViolations().stream().map(Violation::promise).distinct().toList();
     }
 
@@ -233,28 +204,14 @@ class HistoryReportTest {
                 group -> history.changes().add(new Change(new Register(group, ID), stamp, revision, call)));
     }
 
-    private void addProbe(int probeIndex, double seconds, int status) {
-        Register register = new Register(Group.CONTENT, EntityRange.PROBES.firstId() + probeIndex);
+    private void addProbe(double seconds, int status) {
+        Register register = new Register(Group.CONTENT, EntityRange.PROBES.firstId());
         int stamp = 1000 + history.changes().size();
         history.changes().add(new Change(register, stamp, null, createCall("r0", seconds, seconds, status)));
     }
 
     private void addFault(Severity severity, double startSeconds, double endSeconds) {
-        history.faults()
-                .add(new FaultWindow(
-                        "fault",
-                        severity,
-                        "r0",
-                        Set.of(REGISTER.computeSlot()),
-                        toNanos(startSeconds),
-                        toNanos(endSeconds)));
-    }
-
-    /** Restores a backup from second 5 in second 50, which is accepted from second 60 to 61. */
-    private void addRestore(int slot) {
-        addFault(Severity.STORE, 50, 61);
-        history.restores()
-                .add(new Restore(Set.of(slot), toNanos(5), toNanos(6), toNanos(50), toNanos(60), toNanos(61)));
+        history.faults().add(new FaultWindow("fault", severity, 0, toNanos(startSeconds), toNanos(endSeconds)));
     }
 
     private void addRead(String root, double seconds, int stamp) {

@@ -90,7 +90,7 @@ final class ReadCheck {
                 .count();
     }
 
-    /** Whether a root may have known the entity without one of its groups, which only a primary can confirm. */
+    /** Whether a root may have known the entity without one of its groups, which needs a proof under 1 s old. */
     boolean mayLackGroup(Read read) {
         Call call = read.getCall();
         return read.register().group().listGroupsOfScope().stream()
@@ -100,7 +100,7 @@ final class ReadCheck {
                                 state, call.startNanos() - MAX_ABSENCE_AGE_NANOS, call.endNanos())));
     }
 
-    // Several states can explain an absence or a restored value. The read is judged by the most favorable one.
+    // Several states can explain an absence. The read is judged by the most favorable one.
     private Optional<Breach> checkRead(Read read) {
         if (findStates(read).anyMatch(state -> checkState(read, state).isEmpty())) {
             return Optional.empty();
@@ -159,18 +159,14 @@ final class ReadCheck {
 
     private Timeline getTimeline(Register register) {
         return timelines.computeIfAbsent(
-                register,
-                _ -> new Timeline(
-                        changesByRegister.getOrDefault(register, List.of()),
-                        firstReadNanos,
-                        history.findRestores(register)));
+                register, _ -> new Timeline(changesByRegister.getOrDefault(register, List.of()), firstReadNanos));
     }
 
     private String describeBreach(Read read, Breach breach) {
         String use = "%s: at %s, %s used %s (revision %s)"
                 .formatted(
                         read.register(),
-                        history.formatTime(read.getCall().startNanos()),
+                        StoreHistory.formatTime(read.getCall().startNanos()),
                         read.getCall().root(),
                         read.stamp() == Read.INVALID ? "an invalid score" : describeStamp(read.stamp()),
                         read.revision());
@@ -189,12 +185,10 @@ final class ReadCheck {
         Call call = change.call();
         return "%s (%s, status %d at %s)"
                 .formatted(
-                        call.root().equals(Timeline.OPERATOR)
-                                ? "a restore"
-                                : change.stamp() == ABSENT ? "a deletion" : "the write of " + change.stamp(),
+                        change.stamp() == ABSENT ? "a deletion" : "the write of " + change.stamp(),
                         call.root(),
                         call.status(),
-                        history.formatTime(call.endNanos()));
+                        StoreHistory.formatTime(call.endNanos()));
     }
 
     private static String describeStamp(int stamp) {

@@ -48,7 +48,7 @@ final class RevisionCheck {
                         read.register(),
                         _ -> "at %s, %s used stamp %d under revision %s, which %s"
                                 .formatted(
-                                        history.formatTime(read.getCall().startNanos()),
+                                        StoreHistory.formatTime(read.getCall().startNanos()),
                                         read.getCall().root(),
                                         read.stamp(),
                                         read.revision(),

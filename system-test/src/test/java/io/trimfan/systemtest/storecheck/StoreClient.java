@@ -1,8 +1,8 @@
 package io.trimfan.systemtest.storecheck;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.trimfan.systemtest.blackbox.BlackBoxCluster;
 import io.trimfan.systemtest.blackbox.Call;
+import io.trimfan.systemtest.blackbox.HttpCalls;
 import io.trimfan.systemtest.blackbox.JsonText;
 import io.trimfan.systemtest.storecheck.StoreHistory.Change;
 import io.trimfan.systemtest.storecheck.StoreHistory.Exchange;
@@ -15,12 +15,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Calls the roots, and records each call in the history. Thread-safe. */
 final class StoreClient {
-    private final BlackBoxCluster cluster;
+    private final ClusterAccess cluster;
     private final StoreHistory history;
     private final int deadlineMillis;
     private final AtomicInteger nextStamp = new AtomicInteger(1);
 
-    StoreClient(BlackBoxCluster cluster, StoreHistory history, int deadlineMillis) {
+    StoreClient(ClusterAccess cluster, StoreHistory history, int deadlineMillis) {
         this.cluster = cluster;
         this.history = history;
         this.deadlineMillis = deadlineMillis;
@@ -70,15 +70,27 @@ final class StoreClient {
     }
 
     Exchange scoreCandidates(String root, long userId, List<Long> candidateIds, boolean audit) {
-        Map<String, Object> body =
-                Map.of("user_id", userId, "candidate_ids", candidateIds, "deadline_ms", deadlineMillis);
+        Map<String, Object> body = Map.of(
+                "user_id",
+                userId,
+                "candidate_ids",
+                candidateIds,
+                "deadline_ms",
+                deadlineMillis,
+                "partitions",
+                Group.PARTITIONS);
         Exchange exchange = new Exchange(userId, candidateIds, audit, sendPost(root, "/v1/score", body));
         history.exchanges().add(exchange);
         return exchange;
     }
 
-    private Call sendPost(String root, String path, Map<String, Object> body) {
-        return cluster.sendPost(root, path, JsonText.toText(body));
+    Call sendPost(String root, String path, Map<String, Object> body) {
+        return HttpCalls.sendRequest(
+                root,
+                HttpCalls.createPost(cluster.getRootAddress(root), path, JsonText.toText(body))
+                        .header(
+                                "Authorization",
+                                "Bearer " + cluster.getToken(path.equals("/v1/score") ? "score" : "write")));
     }
 
     // Every register of a batch refers to the call, so a saved history would repeat the body for each.

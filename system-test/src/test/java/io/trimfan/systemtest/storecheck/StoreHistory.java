@@ -1,22 +1,19 @@
 package io.trimfan.systemtest.storecheck;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.trimfan.systemtest.blackbox.Call;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Everything that the clients sent and received, and the faults, on one clock. Thread-safe. */
-record StoreHistory(
-        long originNanos,
-        Queue<Change> changes,
-        Queue<Exchange> exchanges,
-        List<FaultWindow> faults,
-        List<Restore> restores) {
+record StoreHistory(int shardCount, Queue<Change> changes, Queue<Exchange> exchanges, List<FaultWindow> faults) {
+    private static final DateTimeFormatter TIME_FORMAT =
+            DateTimeFormatter.ofPattern("HH:mm:ss.SSS").withZone(ZoneOffset.UTC);
 
     /** The stamp of a deletion, and of a group that was never written. */
     static final int ABSENT = 0;
@@ -26,16 +23,8 @@ record StoreHistory(
 
     /** One group of one entity: the unit that a write replaces. */
     record Register(Group group, long id) {
-        /** Returns the Cluster slot of the entity's documented key: its CRC-16/XMODEM, modulo 16,384. */
-        int computeSlot() {
-            int checksum = 0;
-            for (byte next : "trimfan:%s:%d".formatted(group.getScope(), id).getBytes(US_ASCII)) {
-                checksum ^= next << Byte.SIZE;
-                for (int bit = 0; bit < Byte.SIZE; bit++) {
-                    checksum = (checksum << 1) ^ ((checksum & 0x8000) == 0 ? 0 : 0x1021);
-                }
-            }
-            return checksum & 0x3fff;
+        int computeShard(int shardCount) {
+            return 0;
         }
 
         @Override
@@ -51,94 +40,69 @@ record StoreHistory(
      */
     record Change(Register register, int stamp, String revision, Call call) {}
 
-    /** A scoring request. An {@code audit} goes to a new root, while the store is healthy and nothing is written. */
+    /** A scoring request. An {@code audit} goes to a root that has not cached its rows, while the store is healthy and nothing is written. */
     record Exchange(long userId, List<Long> candidateIds, boolean audit, Call call) {}
 
     /** What a fault excuses. None excuses a loss, a stale row or a wrong score. */
     enum Severity {
-        /** One server, or a planned change: reads continue, and writes resume. */
+        /** One node, or a planned change: no read fails, and writes resume within 3 s. */
         SINGLE,
-        /** Several servers of one shard: reads and writes of its slots may fail. */
+        /** A shard has no majority, but a replica is reachable: its writes may fail, and its reads may not. */
+        MAJORITY,
+        /** Several nodes of one shard: its reads and writes may fail. */
         SHARD,
-        /** Servers of every shard: all reads and writes may fail. */
+        /** Nodes of every shard: all reads and writes may fail. */
         STORE,
         /** One root: the calls to it may fail. */
         ROOT
     }
 
     /**
-     * The time from a fault until its target was healthy again.
+     * The time from a fault until the store was healthy again.
      *
-     * @param root the target of a {@code ROOT} fault
-     * @param slots the target of a {@code SHARD} fault
+     * @param target the index of the root or shard that {@code severity} refers to
      */
-    record FaultWindow(
-            String description, Severity severity, String root, Set<Integer> slots, long startNanos, long endNanos) {
+    record FaultWindow(String description, Severity severity, int target, long startNanos, long endNanos) {
         boolean overlaps(long fromNanos, long toNanos) {
             return toNanos >= startNanos && fromNanos <= endNanos + RECOVERY_TIME.toNanos();
         }
 
-        boolean affectsRoot(String id) {
-            return severity != Severity.ROOT || root.equals(id);
+        boolean affectsRoot(String root) {
+            return severity != Severity.ROOT || Workload.ROOTS.get(target).equals(root);
         }
 
-        boolean excusesAllFailures(String rootId) {
-            return severity == Severity.STORE || (severity == Severity.ROOT && root.equals(rootId));
+        boolean excusesRead(String root, int shard) {
+            return severity != Severity.MAJORITY && excusesWrite(root, shard);
         }
 
-        boolean excusesFailure(String rootId, Register register) {
-            return excusesAllFailures(rootId) || (severity == Severity.SHARD && slots.contains(register.computeSlot()));
+        boolean excusesWrite(String root, int shard) {
+            return switch (severity) {
+                case SINGLE -> false;
+                case MAJORITY, SHARD -> shard == target;
+                case STORE, ROOT -> affectsRoot(root);
+            };
         }
     }
 
-    /**
-     * The replacement of shards by their backup. Once accepted, it is a change of every register in {@code slots}.
-     *
-     * @param stopNanos when the last server with the newer data had exited
-     */
-    record Restore(
-            Set<Integer> slots,
-            long backupStartNanos,
-            long backupEndNanos,
-            long stopNanos,
-            long acceptStartNanos,
-            long acceptEndNanos) {}
-
-    StoreHistory(long originNanos) {
-        this(
-                originNanos,
-                new ConcurrentLinkedQueue<>(),
-                new ConcurrentLinkedQueue<>(),
-                new CopyOnWriteArrayList<>(),
-                new CopyOnWriteArrayList<>());
+    StoreHistory(int shardCount) {
+        this(shardCount, new ConcurrentLinkedQueue<>(), new ConcurrentLinkedQueue<>(), new CopyOnWriteArrayList<>());
     }
 
-    void recordFault(String description, Severity severity, String root, Set<Integer> slots, Runnable action) {
+    void recordFault(String description, Severity severity, int target, Runnable action) {
         long startNanos = System.nanoTime();
         try {
             action.run();
         } finally {
-            faults.add(new FaultWindow(description, severity, root, slots, startNanos, System.nanoTime()));
+            faults.add(new FaultWindow(description, severity, target, startNanos, System.nanoTime()));
         }
-    }
-
-    List<Restore> findRestores(Register register) {
-        return restores.stream()
-                .filter(restore -> restore.slots.contains(register.computeSlot()))
-                .toList();
     }
 
     boolean isHealthy(String root, long fromNanos, long toNanos) {
         return faults.stream().noneMatch(fault -> fault.affectsRoot(root) && fault.overlaps(fromNanos, toNanos));
     }
 
-    /** Returns the time in seconds since the start of the run, and the fault that was then in progress. */
-    String formatTime(long nanos) {
-        return "%.3f s".formatted((nanos - originNanos) / 1e9)
-                + faults.stream()
-                        .filter(fault -> fault.overlaps(nanos, nanos))
-                        .map(fault -> " [" + fault.description() + "]")
-                        .findFirst()
-                        .orElse("");
+    /** Returns a value of {@link System#nanoTime} as the time of day in UTC, for comparison with the nodes' logs. */
+    static String formatTime(long nanos) {
+        return TIME_FORMAT.format(Instant.now().plusNanos(nanos - System.nanoTime()));
     }
 }

@@ -2,7 +2,7 @@ package io.trimfan.systemtest.storecheck;
 
 /** What docs/guarantees.md promises about the feature store. */
 enum StorePromise {
-    /** A new root finds the last acknowledged write or deletion of every entity. */
+    /** An audit finds the last acknowledged write or deletion of every entity. */
     NO_LOSS,
     /** No request uses a value that was superseded more than 30 s before it, or an absence more than 1 s before it. */
     NO_STALE_ROW,
@@ -12,13 +12,15 @@ enum StorePromise {
     PROMPT_CHANGES,
     /** A score comes from a write of its entity, and from the revision that the response names. */
     EXACT_SCORES,
-    /** With at most one fault, 99.9% of the responses score every row that exists. */
+    /** While one node is faulty, every response scores every row that exists. Other shards are never affected. */
     READS_CONTINUE,
-    /** With at most one fault, writes to each entity stop for at most 10 s. */
+    /** While one node is faulty, writes stall for at most 3 s. Other shards are never affected. */
     WRITES_RESUME,
-    /** One failed server does not stop the writes to other shards. */
-    SHARD_ISOLATION,
-    /** After a fault, every copy returns without an operator. */
+    /** One node's fault causes no gap in a root's change feed. */
+    FEED_CONTINUES,
+    /** The nodes report whether a shard is readable, writable and redundant. */
+    TRUE_STATUS,
+    /** After a fault, every replica returns without an operator. */
     RECOVERY;
 
     record Violation(StorePromise promise, String message) {}

@@ -4,7 +4,6 @@ import static io.trimfan.systemtest.storecheck.StoreHistory.ABSENT;
 
 import io.trimfan.systemtest.blackbox.Call;
 import io.trimfan.systemtest.storecheck.StoreHistory.Change;
-import io.trimfan.systemtest.storecheck.StoreHistory.Restore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,9 +20,6 @@ import java.util.stream.Stream;
  * Concurrent changes therefore do not supersede each other, and either order of them is accepted.
  */
 final class Timeline {
-    /** The {@code root} of the call that stands for a restore. */
-    static final String OPERATOR = "the operator";
-
     /**
      * A value that the register may have had.
      *
@@ -37,7 +33,7 @@ final class Timeline {
     private final NavigableMap<Long, List<Change>> acknowledgedByEndNanos = new TreeMap<>();
 
     /** {@code firstReadNanos} has, by stamp, the end of the first response that used a write whose call failed. */
-    Timeline(List<Change> changes, Map<Integer, Long> firstReadNanos, List<Restore> restores) {
+    Timeline(List<Change> changes, Map<Integer, Long> firstReadNanos) {
         addState(new State(ABSENT, Long.MIN_VALUE, Long.MIN_VALUE, null));
         for (Change change : changes.stream()
                 .sorted(Comparator.comparingLong(change -> change.call().startNanos()))
@@ -50,7 +46,6 @@ final class Timeline {
                 addAcknowledged(change);
             }
         }
-        restores.forEach(this::addRestore);
     }
 
     /** Returns the states with {@code stamp} that can have existed at {@code nanos}, the newest first. */
@@ -77,18 +72,6 @@ final class Timeline {
     boolean isPossibleBetween(State state, long fromNanos, long toNanos) {
         return state.earliestNanos <= toNanos
                 && findSupersedingChanges(state, fromNanos).findAny().isEmpty();
-    }
-
-    // The backup's states may be used from the acceptance on. Whatever is written after the stop supersedes them.
-    private void addRestore(Restore restore) {
-        statesByStamp.values().stream()
-                .flatMap(List::stream)
-                .filter(state -> isPossibleBetween(state, restore.backupStartNanos(), restore.backupEndNanos()))
-                .toList()
-                .forEach(state -> addState(
-                        new State(state.stamp, restore.acceptStartNanos(), restore.stopNanos(), state.change)));
-        addAcknowledged(new Change(
-                null, ABSENT, null, new Call(OPERATOR, restore.stopNanos(), restore.acceptEndNanos(), 200, "")));
     }
 
     private void addState(State state) {

@@ -2,8 +2,10 @@ package io.trimfan.systemtest.storecheck;
 
 import static io.trimfan.systemtest.blackbox.Threads.sleepFor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import io.trimfan.systemtest.blackbox.Call;
+import io.trimfan.systemtest.storecheck.StoreHistory.Register;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,17 +28,18 @@ import java.util.stream.Stream;
 final class Workload {
     static final List<String> ROOTS = List.of("r0", "r1");
 
-    private static final int REQUEST_INTERVAL_MILLIS = 10;
+    private static final int REQUEST_INTERVAL_MILLIS = 20;
     private static final int HOT_CANDIDATE_COUNT = 32;
     private static final int COLD_CANDIDATE_COUNT = 4;
-    private static final int WRITER_COUNT = 6;
+    private static final int WRITER_COUNT = 3;
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
-    private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
 
     /** The second change of an archive entity follows the first by this many entities, or about 10 s. */
     private static final int ARCHIVE_DISTANCE = 1000;
 
     private final StoreClient client;
+    private final List<Long> probeIds;
     private final SplittableRandom seeds;
     private final AtomicLong nextArchiveId = new AtomicLong(EntityRange.ARCHIVE.firstId());
 
@@ -45,9 +48,15 @@ final class Workload {
 
     private volatile boolean isRunning;
 
-    Workload(StoreClient client, SplittableRandom seeds) {
+    Workload(StoreClient client, int shardCount, SplittableRandom seeds) {
         this.client = client;
         this.seeds = seeds;
+        probeIds = List.copyOf(EntityRange.PROBES.listIds().stream()
+                .collect(toMap(id -> new Register(Group.CONTENT, id).computeShard(shardCount), id -> id, Math::min))
+                .values());
+        for (int index = 0; index < recentlyChangedIds.length(); index++) {
+            recentlyChangedIds.set(index, EntityRange.HOT.firstId());
+        }
     }
 
     void backfillRows() {
@@ -67,7 +76,7 @@ final class Workload {
                 tasks.add(startWriter(threads, WRITE_INTERVAL, this::changeArchive));
             }
             for (String root : ROOTS) {
-                for (long id : EntityRange.PROBES.listIds()) {
+                for (long id : probeIds) {
                     tasks.add(startWriter(
                             threads, PROBE_INTERVAL, _ -> client.writeRows(root, List.of(Group.CONTENT), List.of(id))));
                 }

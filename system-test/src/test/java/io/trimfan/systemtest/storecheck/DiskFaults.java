@@ -1,0 +1,89 @@
+package io.trimfan.systemtest.storecheck;
+
+import io.trimfan.systemtest.storecheck.Disk.Damage;
+import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
+import java.util.List;
+
+/** Old, empty, damaged and full disks, on one node at a time. */
+final class DiskFaults {
+    private DiskFaults() {}
+
+    /** The disk is from a moment ago, or from any earlier time of the run. */
+    static void restoreOldDisk(FaultContext context) {
+        StoreNode node = context.drawNode();
+        context.injectFault(Severity.SINGLE, context.describeNode(node), () -> {
+            if (context.random().nextBoolean()) {
+                node.copyDisk();
+                context.sleepBetween(0.3, 2);
+            }
+            node.process().kill();
+            node.disk().restoreCopy(node.disk());
+        });
+    }
+
+    static void eraseDisk(FaultContext context) {
+        StoreNode node = context.drawNode();
+        context.injectFault(Severity.SINGLE, context.describeNode(node), () -> {
+            node.process().kill();
+            node.disk().eraseData();
+        });
+    }
+
+    static void damageDisk(FaultContext context) {
+        StoreNode node = context.drawNode();
+        context.injectFault(Severity.SINGLE, context.describeNode(node), () -> {
+            node.process().kill();
+            for (int remaining = context.random().nextInt(1, 4); remaining > 0; remaining--) {
+                Damage damage = context.drawElement(List.of(Damage.values()));
+                context.printStep("%s of %s on %s"
+                        .formatted(
+                                damage,
+                                node.disk().damageFile(damage, context.random().split()),
+                                node));
+            }
+        });
+    }
+
+    /** Keeps a running node's disk full, also of the space that the node frees. */
+    static void fillDisk(FaultContext context) {
+        StoreNode node = context.drawNode();
+        context.injectFault(Severity.SINGLE, context.describeNode(node), () -> {
+            for (int round = 0; round < 40; round++) {
+                node.disk().fillFreeSpace();
+                context.sleepBetween(0.1, 0.3);
+            }
+            node.disk().releaseFreeSpace();
+        });
+    }
+
+    /**
+     * Leaves acknowledged writes only on a dead leader: one follower missed them, and the other loses them with its disk.
+     * Without the vote guard, those two elect a leader.
+     */
+    static void forceElectionWithOldDisk(FaultContext context) {
+        StoreNode leader = context.findLeader();
+        StoreNode lagging = context.drawElement(context.listVotersExcept(leader));
+        StoreNode restored = context.listVotersExcept(leader, lagging).getFirst();
+        boolean isEmpty = context.random().nextInt(3) == 0;
+        String description = "%s lags, %s disk on %s, leader %s dies"
+                .formatted(lagging, isEmpty ? "empty" : "old", restored, leader);
+        context.injectFault(Severity.SHARD, description, () -> {
+            restored.copyDisk();
+            context.getNetwork().disconnectHost(lagging.getHost(), context.listPeerHosts(lagging));
+            context.sleepBetween(1, 3);
+            restored.process().kill();
+            leader.process().kill();
+            if (isEmpty) {
+                restored.disk().eraseData();
+            } else {
+                restored.disk().restoreCopy(restored.disk());
+            }
+            // The dead leader's kernel would still retransmit the entries that the lagging voter missed.
+            context.getNetwork().healPartitions();
+            context.getNetwork().disconnectHost(leader.getHost(), List.of(lagging.getHost()));
+            restored.process().start();
+            restored.process().waitForEndpoint("/status");
+            context.sleepBetween(5, 7);
+        });
+    }
+}

@@ -1,0 +1,76 @@
+package io.trimfan.systemtest.storecheck;
+
+import static io.trimfan.systemtest.blackbox.Commands.runCommand;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Hosts that are network namespaces, with the check's own namespace as their router. The router drops packets silently,
+ * as a real partition does, and always reaches every host itself.
+ */
+final class Network {
+    static final String ROUTER_ADDRESS = "10.0.0.1";
+
+    /** A network namespace. Its name is also that of the router's link to it. */
+    record Host(String name, String address) {}
+
+    private final List<String> rules = new ArrayList<>();
+    private int hostCount;
+
+    /** Requires the private network and mount namespaces that bin/check-store creates. */
+    Network() {
+        if (ProcessHandle.current().pid() != 1) {
+            throw new IllegalStateException("the check is not in its own namespaces; start it with bin/check-store");
+        }
+        runCommand("mount -t tmpfs tmpfs /run");
+        runCommand("ip link set lo up");
+        runCommand("ip address add %s dev lo".formatted(ROUTER_ADDRESS));
+        runCommand("sysctl -w net.ipv4.ip_forward=1");
+    }
+
+    Host addHost() {
+        hostCount++;
+        Host host = new Host("host" + hostCount, "10.0.1." + hostCount);
+        runCommand("ip netns add " + host.name);
+        runCommand("ip link add name %1$s up type veth peer name eth0 netns %1$s".formatted(host.name));
+        runCommand("ip -n %s link set lo up".formatted(host.name));
+        runCommand("ip -n %s link set eth0 up".formatted(host.name));
+        assignAddress(host, host.address);
+        return host;
+    }
+
+    /** Replaces the address of {@code host}, whose processes keep running. */
+    void assignAddress(Host host, String address) {
+        runCommand("ip -n %s address flush dev eth0".formatted(host.name));
+        runCommand("ip -n %s address add %s dev eth0".formatted(host.name, address));
+        runCommand("ip -n %s route replace default via %s dev eth0 onlink".formatted(host.name, ROUTER_ADDRESS));
+        runCommand("ip route replace %s dev %s src %s".formatted(address, host.name, ROUTER_ADDRESS));
+    }
+
+    void disconnectHost(Host host, List<Host> peers) {
+        for (Host peer : peers) {
+            dropPackets(host, peer);
+            dropPackets(peer, host);
+        }
+    }
+
+    void dropPackets(Host source, Host destination) {
+        addRule("from %s to %s".formatted(source.address, destination.address));
+    }
+
+    /** Stops the connections of {@code source} to {@code port}. Those that {@code destination} opens still work. */
+    void dropConnections(Host source, Host destination, int port) {
+        addRule("from %s to %s ipproto 6 dport %d".formatted(source.address, destination.address, port));
+    }
+
+    void healPartitions() {
+        rules.forEach(rule -> runCommand("ip rule delete " + rule));
+        rules.clear();
+    }
+
+    private void addRule(String selector) {
+        rules.add("priority %d %s blackhole".formatted(rules.size() + 1, selector));
+        runCommand("ip rule add " + rules.getLast());
+    }
+}

@@ -1,0 +1,135 @@
+package io.trimfan.systemtest.storecheck;
+
+import io.trimfan.systemtest.blackbox.Call;
+import io.trimfan.systemtest.blackbox.Commands;
+import io.trimfan.systemtest.blackbox.HttpCalls;
+import io.trimfan.systemtest.blackbox.Threads;
+import io.trimfan.systemtest.storecheck.Network.Host;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/** One node on its own host, across its restarts. */
+final class NodeProcess {
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration GET_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Nodes restart often and carry little load, so the optimizing compiler would use most of the CPU time. */
+    private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -Xms64m -Xmx768m";
+
+    /** The executable, and the directory with the logs and {@code secrets/admin.json}. */
+    record Installation(Path executable, Path directory) {
+        Path getCredentialsFile() {
+            return directory.resolve("secrets/admin.json");
+        }
+    }
+
+    private final Installation installation;
+    private final String name;
+    private final Host host;
+    private final int httpPort;
+    private final List<String> arguments;
+    private Process process;
+    private boolean isPaused;
+
+    /** The words of {@code command} are separated by spaces, and the first is the role. */
+    NodeProcess(Installation installation, String name, Host host, int httpPort, String command) {
+        this.installation = installation;
+        this.name = name;
+        this.host = host;
+        this.httpPort = httpPort;
+        arguments = List.of(command.split(" "));
+    }
+
+    Host getHost() {
+        return host;
+    }
+
+    String getHttpAddress() {
+        return host.address() + ":" + httpPort;
+    }
+
+    /** Whether the check has started the node and not stopped it. Throws if the node has exited by itself. */
+    boolean isStarted() {
+        if (hasExited()) {
+            throw new IllegalStateException("%s exited by itself with code %d".formatted(name, process.exitValue()));
+        }
+        return process != null;
+    }
+
+    boolean hasExited() {
+        return process != null && !process.isAlive();
+    }
+
+    boolean isRunning() {
+        return isStarted() && !isPaused;
+    }
+
+    /** Starts the node with additional {@code options}, unless it is started. */
+    void start(String... options) {
+        if (isStarted()) {
+            return;
+        }
+        ProcessBuilder builder =
+                new ProcessBuilder("nsenter", "--net=/run/netns/" + host.name(), installation.executable.toString());
+        builder.command().addAll(arguments);
+        builder.command().addAll(List.of("--host=0.0.0.0", "--credentials=" + installation.getCredentialsFile()));
+        builder.command().addAll(List.of(options));
+        builder.environment()
+                .putIfAbsent(
+                        "TRIMFAN_%s_JAVA_OPTIONS".formatted(arguments.getFirst().toUpperCase(Locale.ROOT)),
+                        JAVA_OPTIONS);
+        process = Commands.startProcess(builder.redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(
+                        installation.directory.resolve(name + ".log").toFile())));
+    }
+
+    void kill() {
+        if (process != null) {
+            process.destroyForcibly();
+            waitForExit();
+        }
+    }
+
+    void terminate() {
+        process.destroy();
+        waitForExit();
+    }
+
+    /** Sends SIGSTOP or SIGCONT, if the node is started. */
+    void setPaused(boolean isPaused) {
+        if (isStarted() && isPaused != this.isPaused) {
+            Commands.sendSignal(isPaused ? "STOP" : "CONT", List.of(process.pid()));
+            this.isPaused = isPaused;
+        }
+    }
+
+    Call sendGet(String path) {
+        return HttpCalls.sendRequest(
+                name, HttpCalls.createGet(getHttpAddress(), path).timeout(GET_TIMEOUT));
+    }
+
+    /** Waits until {@code path} answers with status 200. */
+    void waitForEndpoint(String path) {
+        if (!Threads.waitUntil(() -> isStarted() && sendGet(path).isSuccessful(), START_TIMEOUT)) {
+            throw new IllegalStateException(
+                    "%s still fails after %d s: %s".formatted(path, START_TIMEOUT.toSeconds(), sendGet(path)));
+        }
+    }
+
+    private void waitForExit() {
+        try {
+            if (!process.waitFor(EXIT_TIMEOUT)) {
+                throw new IllegalStateException(
+                        "%s did not exit within %d s".formatted(name, EXIT_TIMEOUT.toSeconds()));
+            }
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+        process = null;
+        isPaused = false;
+    }
+}

@@ -1,0 +1,85 @@
+package io.trimfan.systemtest.storecheck;
+
+import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
+import java.util.function.Consumer;
+
+/** Kills, restarts and pauses. */
+final class ProcessFaults {
+    private ProcessFaults() {}
+
+    static void stopNode(FaultContext context, Consumer<NodeProcess> stop, double minSeconds, double maxSeconds) {
+        StoreNode node = context.drawNode();
+        context.injectFault(Severity.SINGLE, context.describeNode(node), () -> {
+            stop.accept(node.process());
+            context.statusCheck().expectLostNode(node, context.sleepBetween(minSeconds, maxSeconds));
+        });
+    }
+
+    static void killMajority(FaultContext context) {
+        StoreNode survivor = context.drawElement(context.listVotersExcept());
+        context.injectFault(Severity.MAJORITY, "all voters but " + context.describeNode(survivor), () -> {
+            context.listVotersExcept(survivor).forEach(node -> node.process().kill());
+            context.statusCheck()
+                    .expectNoMajority(context.getStore().listNodes(context.shard()), context.sleepBetween(0, 6));
+        });
+    }
+
+    /** Kills every replica of the shard. One voter may return with an old disk. */
+    static void killShard(FaultContext context) {
+        StoreNode voter = context.drawElement(context.listVotersExcept());
+        boolean hasOldDisk = context.random().nextBoolean();
+        context.injectFault(
+                Severity.SHARD, hasOldDisk ? "old disk on " + context.describeNode(voter) : "intact disks", () -> {
+                    context.getStore()
+                            .listNodes(context.shard())
+                            .forEach(node -> node.process().kill());
+                    if (hasOldDisk) {
+                        voter.disk().restoreCopy(voter.disk());
+                    }
+                    context.sleepBetween(0, 3);
+                });
+    }
+
+    static void killStore(FaultContext context) {
+        context.injectFault(
+                Severity.STORE,
+                "and every other shard",
+                () -> context.getStore()
+                        .listNodes()
+                        .forEach(node -> node.process().kill()));
+    }
+
+    /** One pause in four outlasts every cached row. */
+    static void pauseRoot(FaultContext context) {
+        int minSeconds = context.random().nextInt(4) == 0 ? 31 : 1;
+        failRoot(context, root -> {
+            root.setPaused(true);
+            context.sleepBetween(minSeconds, minSeconds + 3);
+            root.setPaused(false);
+        });
+    }
+
+    /** Starts a root while one store node is silent. */
+    static void restartRoot(FaultContext context) {
+        StoreNode node = context.drawNode();
+        context.history()
+                .recordFault("pause of " + context.describeNode(node), Severity.SINGLE, context.shard(), () -> {
+                    node.process().setPaused(true);
+                    failRoot(context, root -> {
+                        root.kill();
+                        root.start();
+                    });
+                    node.process().setPaused(false);
+                    context.getStore().waitUntilHealthy();
+                });
+    }
+
+    private static void failRoot(FaultContext context, Consumer<NodeProcess> action) {
+        int index = context.random().nextInt(Workload.ROOTS.size());
+        NodeProcess root = context.cluster().roots().get(index);
+        context.history().recordFault(context.kind() + ", " + Workload.ROOTS.get(index), Severity.ROOT, index, () -> {
+            action.accept(root);
+            root.waitForEndpoint("/health/ready");
+        });
+    }
+}

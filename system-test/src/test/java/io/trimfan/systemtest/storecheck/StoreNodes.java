@@ -1,0 +1,156 @@
+package io.trimfan.systemtest.storecheck;
+
+import static io.trimfan.systemtest.blackbox.Threads.waitUntil;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.trimfan.systemtest.storecheck.Network.Host;
+import io.trimfan.systemtest.storecheck.NodeProcess.Installation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The members of one store, and their health. */
+final class StoreNodes {
+    static final int VOTERS_PER_SHARD = 3;
+
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+
+    private final Installation installation;
+    private final String name;
+    private final List<Host> foundingHosts;
+    private final List<String> options;
+    private final List<StoreNode> voters = new ArrayList<>();
+    private final List<StoreNode> listeners = new ArrayList<>();
+    private int lastId;
+
+    /** Defines a voter on each of {@code foundingHosts}, and starts none. Every node gets {@code options}. */
+    StoreNodes(Installation installation, String name, List<Host> foundingHosts, List<String> options) {
+        this.installation = installation;
+        this.name = name;
+        this.foundingHosts = foundingHosts;
+        this.options = options;
+        foundingHosts.forEach(host -> voters.add(createNode(voters.size() / VOTERS_PER_SHARD, host, "")));
+    }
+
+    int getShardCount() {
+        return foundingHosts.size() / VOTERS_PER_SHARD;
+    }
+
+    String getUri() {
+        return "trimfan://" + formatMembers();
+    }
+
+    /** Defines a listener with a new ID, without starting it. */
+    void addListener(int shard, Host host) {
+        listeners.add(createNode(shard, host, " --shard=%d --advertise=%s".formatted(shard, formatMember(host))));
+    }
+
+    void recordReplacement(StoreNode voter, StoreNode listener) {
+        voters.set(voters.indexOf(voter), listener);
+        listeners.remove(listener);
+    }
+
+    List<StoreNode> listNodes() {
+        return Stream.concat(voters.stream(), listeners.stream()).toList();
+    }
+
+    List<StoreNode> listNodes(int shard) {
+        return listNodes().stream().filter(node -> node.shard() == shard).toList();
+    }
+
+    List<StoreNode> listVoters(int shard) {
+        return listNodes(shard).stream().filter(voters::contains).toList();
+    }
+
+    StoreNode getListener(int shard) {
+        return listNodes(shard).getLast();
+    }
+
+    StoreNode findLeader(int shard) {
+        List<StoreNode> leaders = new ArrayList<>();
+        if (!waitUntil(() -> leaders.addAll(listLeaders(shard)), RECOVERY_TIMEOUT)) {
+            throw new IllegalStateException("shard %d has no leader:%s".formatted(shard, describeNodes()));
+        }
+        return leaders.getFirst();
+    }
+
+    /** Resumes the paused nodes, and starts the stopped ones. */
+    void startNodes() {
+        for (StoreNode node : listNodes()) {
+            node.process().setPaused(false);
+            node.process().start();
+        }
+    }
+
+    void waitUntilHealthy() {
+        if (!waitUntil(
+                () -> listNodes().stream().allMatch(this::isHealthy)
+                        && IntStream.range(0, getShardCount()).allMatch(this::reportsRedundancy),
+                RECOVERY_TIMEOUT)) {
+            throw new IllegalStateException(
+                    "%s is not healthy after %d s:%s".formatted(name, RECOVERY_TIMEOUT.toSeconds(), describeNodes()));
+        }
+    }
+
+    /** Whether the metrics keep the alert for lost redundancy from firing. */
+    boolean reportsRedundancy(int shard) {
+        return listVoters(shard).stream()
+                .anyMatch(node -> node.readMetric("trimfan_store_healthy_voters") >= VOTERS_PER_SHARD);
+    }
+
+    String describeNodes() {
+        return listNodes().stream()
+                .map(node -> "%n      %s %s"
+                        .formatted(
+                                node,
+                                node.readStatus() instanceof ObjectNode status
+                                        ? status.remove(List.of("members", "store_id"))
+                                        : "gives no status"))
+                .collect(joining());
+    }
+
+    private List<StoreNode> listLeaders(int shard) {
+        return listVoters(shard).stream()
+                .filter(node -> node.readStatus().path("role").asText().equals("leader"))
+                .toList();
+    }
+
+    private boolean isHealthy(StoreNode node) {
+        JsonNode status = node.readStatus();
+        return status.path("readable").asBoolean()
+                && status.path("writable").asBoolean()
+                && status.path("proof_age_ms").asLong(Long.MAX_VALUE) < 1000
+                && status.path("voting").asBoolean() == voters.contains(node);
+    }
+
+    private StoreNode createNode(int shard, Host host, String listenerOptions) {
+        int id = ++lastId;
+        String nodeName = name + "-" + id;
+        Disk disk = new Disk(nodeName);
+        // Even shards purge their log every few entries, so a replica catches up by snapshot there, and by log
+        // elsewhere.
+        String command =
+                "store --id=%d --members=%s --data-directory=%s --cache-megabytes=16 --snapshot-megabytes=%d%s %s"
+                        .formatted(
+                                id,
+                                formatMembers(),
+                                disk.getDataDirectory(),
+                                shard % 2,
+                                listenerOptions,
+                                String.join(" ", options));
+        return new StoreNode(
+                id, shard, new NodeProcess(installation, nodeName, host, StoreNode.ADMIN_PORT, command), disk);
+    }
+
+    private String formatMembers() {
+        return foundingHosts.stream().map(StoreNodes::formatMember).collect(joining(","));
+    }
+
+    private static String formatMember(Host host) {
+        return host.address() + ":" + StoreNode.CLIENT_PORT;
+    }
+}
