@@ -37,6 +37,7 @@ record ClusterAccess(
     }
 
     void deployModel(String name, Object model, String partition) {
+        runCommand("partition add " + partition);
         runCommand("model publish %s --version 1".formatted(name), writeJsonFile(name + ".json", model));
         runCommand("model deploy %s --version 1 --partitions %s".formatted(name, partition));
     }

@@ -16,9 +16,9 @@ import java.util.stream.Stream;
  * adds them up, so a score identifies the write that it came from.
  */
 enum Group {
-    CONTENT("candidate", "p0"),
-    ENGAGEMENT("candidate", "p1"),
-    PROFILE("user", "p2");
+    CONTENT("candidate", "check0"),
+    ENGAGEMENT("candidate", "check1"),
+    PROFILE("user", "check2");
 
     /** Keeps every partial sum below 2^24, where float32 arithmetic on integers is exact. */
     static final int MAX_STAMP = 16_000_000;

@@ -224,7 +224,7 @@ class HistoryReportTest {
 
     private void addResponse(String root, double seconds, String result, String revision, boolean audit) {
         String body = """
-                {"results":[{"partition":"p0",%1$s},{"partition":"p1",%1$s},{"partition":"p2","scores":[%2$d]}],
+                {"results":[{"partition":"check0",%1$s},{"partition":"check1",%1$s},{"partition":"check2","scores":[%2$d]}],
                  "user_revision":"u","candidate_revisions":[%3$s]}""".formatted(result, USER_STAMP, revision == null ? "null" : '"' + revision + '"');
         Call call = new Call(root, toNanos(seconds), toNanos(seconds + 0.01), 200, body);
         history.exchanges().add(new Exchange(0, List.of(ID), audit, call));

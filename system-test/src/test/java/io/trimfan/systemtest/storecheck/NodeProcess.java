@@ -13,7 +13,7 @@ import java.util.Locale;
 
 /** One node on its own host, across its restarts. */
 final class NodeProcess {
-    private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration GET_TIMEOUT = Duration.ofSeconds(2);
 

@@ -33,7 +33,7 @@ public final class StoreCheck implements Callable<Integer> {
                 names = "--cluster",
                 required = true,
                 paramLabel = "FILE",
-                description = "Its cluster file. The check replaces the models of p0 to p3.")
+                description = "Its cluster file. It needs leaves of the partitions check0 to check3.")
         Path clusterFile;
 
         @Option(
