@@ -12,7 +12,9 @@ import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** One request on its lane: fetches a snapshot, fans it out, and answers before the deadline with whatever it has. */
@@ -30,6 +32,7 @@ final class ScoringRequest implements FanOut.Listener {
     private final long timeoutNanos;
     private final long responseDueNanos;
     private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
+    private final Set<String> routedPartitions = new HashSet<>();
     private List<PartitionTarget> targets = List.of();
     private long requestId;
     private long fetchNanos;
@@ -56,7 +59,9 @@ final class ScoringRequest implements FanOut.Listener {
             targets = PartitionTarget.resolveTargets(query, context.view().getTopology());
             permit.start(query, targets.size(), context.view().getCatalog());
             long submitNanos = getNanoTime();
-            lane.scheduler().execute(() -> runStep(() -> start(submitNanos)));
+            lane.scheduler()
+                    .execute(() ->
+                            lane.steps().addFirstStep(responseDueNanos, () -> runStep(() -> start(submitNanos))));
         });
     }
 
@@ -85,13 +90,15 @@ final class ScoringRequest implements FanOut.Listener {
         CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
         var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
+        long maxWaitNanos = (responseDueNanos - startNanos) * 2 / 3;
         lane.runWhenDone(
                 fetch,
-                (responseDueNanos - startNanos) * 2 / 3,
-                permit::recordLaneWait,
+                maxWaitNanos,
+                responseDueNanos,
                 () -> runStep(() -> {
                     long elapsedNanos = getNanoTime() - startNanos;
                     context.metrics().recordStage(Stage.FETCH, elapsedNanos);
+                    permit.recordLaneWait(elapsedNanos - maxWaitNanos);
                     FetchedRows userRows = user.collectRows();
                     FetchedRows candidateRows = candidates.collectRows();
                     fetchFailed |= !userRows.failedIndexes().isEmpty()
@@ -105,8 +112,8 @@ final class ScoringRequest implements FanOut.Listener {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
         lane.batcher().addMember(replicaSeed -> {
-            FanOutInput input =
-                    new FanOutInput(requestId, groups, fetchNanos, timeoutNanos, responseDueNanos, replicaSeed);
+            FanOutInput input = new FanOutInput(
+                    requestId, groups, fetchNanos, timeoutNanos, responseDueNanos, replicaSeed, routedPartitions);
             return new FanOut(context, lane, input, snapshot, this).planSends(targets);
         });
     }
@@ -118,7 +125,8 @@ final class ScoringRequest implements FanOut.Listener {
             return false;
         }
         restartCount++;
-        lane.scheduler().execute(() -> runStep(this::fetchSnapshot));
+        lane.scheduler()
+                .execute(() -> lane.steps().addContinuation(responseDueNanos, () -> runStep(this::fetchSnapshot)));
         return true;
     }
 
