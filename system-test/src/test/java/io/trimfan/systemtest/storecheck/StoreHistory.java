@@ -23,8 +23,12 @@ record StoreHistory(int shardCount, Queue<Change> changes, Queue<Exchange> excha
 
     /** One group of one entity: the unit that a write replaces. */
     record Register(Group group, long id) {
+        /** Applies the documented hash, the finalizer of SplitMix64. */
         int computeShard(int shardCount) {
-            return 0;
+            long hash = group == Group.PROFILE ? ~id : id;
+            hash = (hash ^ (hash >>> 30)) * 0xBF58_476D_1CE4_E5B9L;
+            hash = (hash ^ (hash >>> 27)) * 0x94D0_49BB_1331_11EBL;
+            return (int) Long.remainderUnsigned(hash ^ (hash >>> 31), shardCount);
         }
 
         @Override
