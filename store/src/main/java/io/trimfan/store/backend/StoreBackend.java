@@ -2,6 +2,8 @@ package io.trimfan.store.backend;
 
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.store.StoreScan;
+import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.util.BitSet;
@@ -15,18 +17,35 @@ public interface StoreBackend extends AutoCloseable {
     /**
      * The outcome of {@link ChangeWriter#submitChanges}.
      *
-     * @param existed the indices of the changes whose entity had a row
+     * @param outcomes what each change did
      * @param synced completes when the changes are durable
      */
-    record Commit(BitSet existed, CompletableFuture<?> synced) {}
+    record Commit(List<ChangeOutcome> outcomes, CompletableFuture<?> synced) {}
 
     /** A {@link RowFetch} before decoding. */
     record EncodedFetch(
             CompletableFuture<byte[] @Nullable []> rows,
             CompletableFuture<List<RowFetch.FallbackRow<byte[]>>> fallbackRows) {}
 
+    /**
+     * One shard's answer to a fetch.
+     *
+     * @param rows null where the store has no such entity
+     * @param ageNanos the rows may lack the writes of other processes from this long before the start of the fetch
+     * @param superseded the indexes of the rows that may lack a change that the feed has already reported
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded) {}
+
     /** Starts reading encoded rows. Never blocks. */
     EncodedFetch startFetch(Scope scope, long[] ids);
+
+    /** Reads rows that have every write that was acknowledged before this call. Never blocks. */
+    default CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids) {
+        return startFetch(scope, ids).rows();
+    }
+
+    StoreScan openScan();
 
     /** Returns the JSON of a layout. Never blocks. */
     CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId);

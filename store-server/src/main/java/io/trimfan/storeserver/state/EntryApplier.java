@@ -1,0 +1,167 @@
+package io.trimfan.storeserver.state;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.RowFormat;
+import io.trimfan.store.change.ChangeBatch;
+import io.trimfan.store.change.ChangeOutcome;
+import io.trimfan.store.change.ChangeRule;
+import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.change.StoredEntity;
+import io.trimfan.storeserver.ShardReplica.ChangedEntity;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** Applies log entries to a database. The result depends on the entries alone. One thread uses it. */
+final class EntryApplier {
+    /** An entry with writes removes fewer expired entities, because its writers wait for it. */
+    private static final int MAX_EXPIRIES_PER_ENTRY = 1000;
+
+    private static final int MAX_EXPIRIES_PER_EMPTY_ENTRY = 10_000;
+
+    private final Database database;
+    private final ExpiryIndex expiryIndex;
+    private final int maxHistoryEntityCount;
+    private final LongConsumer changeCounter;
+
+    /** Parsing a wide layout takes milliseconds. A layout that is here need not be stored: its batch may have failed. */
+    private final Map<ByteBuffer, GroupLayout> layoutsByJson = new HashMap<>();
+
+    private final Map<Long, GroupLayout> storedLayouts = new HashMap<>();
+    private AppliedState state;
+
+    EntryApplier(Database database, int maxHistoryEntityCount, LongConsumer changeCounter) {
+        this.database = database;
+        this.maxHistoryEntityCount = maxHistoryEntityCount;
+        this.changeCounter = changeCounter;
+        expiryIndex = new ExpiryIndex(database);
+        state = AppliedState.decode(database.readValue(Keys.APPLIED_STATE));
+        storedLayouts.putAll(parseLayouts(ShardReader.readLayouts(database)));
+    }
+
+    TermIndex getLastEntry() {
+        return state.toTermIndex();
+    }
+
+    /** Applies {@code entry} atomically, and returns the {@link BatchResults} of its batches. */
+    List<byte[]> applyEntry(TermIndex position, LogEntry entry) {
+        Transaction transaction = new Transaction(database);
+        List<ChangedEntity> changedEntities = applyExpiries(transaction, position.getIndex(), entry);
+        List<byte[]> results = new ArrayList<>();
+        for (ChangeBatch batch : entry.batches()) {
+            results.add(WriterSessions.applyOnce(
+                    transaction,
+                    batch,
+                    entry.commitTimeMillis(),
+                    () -> applyBatch(
+                            transaction.beginNested(),
+                            position.getIndex(),
+                            entry.commitTimeMillis(),
+                            batch,
+                            changedEntities)));
+        }
+        if (entry.batches().isEmpty()) {
+            WriterSessions.expireSession(database, transaction, entry.commitTimeMillis());
+        }
+        state = ChangeHistory.appendEntry(
+                database, transaction, state, position, changedEntities, maxHistoryEntityCount);
+        transaction.writeValue(Keys.APPLIED_STATE, state.encode());
+        transaction.commit();
+        changeCounter.accept(changedEntities.size());
+        return results;
+    }
+
+    /** Applies all of {@code batch}, or none of it if a change is invalid. */
+    private byte[] applyBatch(
+            Transaction transaction,
+            long index,
+            long commitMillis,
+            ChangeBatch batch,
+            List<ChangedEntity> changedEntities) {
+        List<ChangedEntity> batchEntities = new ArrayList<>();
+        List<ChangeOutcome> outcomes = new ArrayList<>();
+        try {
+            Map<Long, GroupLayout> batchLayouts = parseLayouts(batch.layouts());
+            ChangeRule rule = new ChangeRule(layoutId ->
+                    storedLayouts.containsKey(layoutId) ? storedLayouts.get(layoutId) : batchLayouts.get(layoutId));
+            for (EntityChange change : batch.changes()) {
+                outcomes.add(applyChange(transaction, rule, change, index, commitMillis, batchEntities));
+            }
+            batchLayouts.forEach((layoutId, layout) -> {
+                if (storedLayouts.putIfAbsent(layoutId, layout) == null) {
+                    transaction.writeValue(Keys.ofLayout(layoutId), layout.toJson());
+                }
+            });
+        } catch (TrimfanException e) {
+            throwIfDiskFailure(e);
+            return BatchResults.encodeFailure(e.getCode(), e.getMessage());
+        } catch (RuntimeException e) {
+            // The same bytes fail on every replica and at every restart, so they must not stop the shard.
+            return BatchResults.encodeFailure(
+                    Code.INVALID_ARGUMENT,
+                    "a batch of changes is malformed: " + e.getClass().getSimpleName());
+        }
+        transaction.commit();
+        changedEntities.addAll(batchEntities);
+        return BatchResults.encodeCommit(index, outcomes);
+    }
+
+    private List<ChangedEntity> applyExpiries(Transaction transaction, long index, LogEntry entry) {
+        List<ChangedEntity> changedEntities = new ArrayList<>();
+        ChangeRule rule = new ChangeRule(storedLayouts::get);
+        int maxCount = entry.batches().isEmpty() ? MAX_EXPIRIES_PER_EMPTY_ENTRY : MAX_EXPIRIES_PER_ENTRY;
+        for (EntityChange expiry : expiryIndex.takeDueExpiries(transaction, entry.commitTimeMillis(), maxCount)) {
+            try {
+                var _ = applyChange(transaction, rule, expiry, index, entry.commitTimeMillis(), changedEntities);
+            } catch (TrimfanException e) {
+                // A malformed row stays, and its readers report it.
+                throwIfDiskFailure(e);
+            }
+        }
+        return changedEntities;
+    }
+
+    /** Adds the entity to {@code changedEntities} if its row changes. */
+    private ChangeOutcome applyChange(
+            Transaction transaction,
+            ChangeRule rule,
+            EntityChange change,
+            long index,
+            long commitMillis,
+            List<ChangedEntity> changedEntities) {
+        byte[] key = Keys.ofEntity(change.scope(), change.id());
+        StoredEntity previous = StoredEntity.decode(transaction.readValue(key));
+        ChangeRule.Result result = rule.applyChange(previous, change, commitMillis);
+        StoredEntity entity = result.entity();
+        transaction.writeValue(key, entity.encode());
+        expiryIndex.recordChange(transaction, change, previous, entity);
+        if (!Arrays.equals(previous.row(), entity.row())) {
+            changedEntities.add(new ChangedEntity(
+                    index, change.scope(), change.id(), entity.hasRow() ? RowFormat.readRevision(entity.row()) : 0));
+        }
+        return result.outcome();
+    }
+
+    /** The other replicas apply the change, so one whose disk has failed must stop. */
+    private static void throwIfDiskFailure(TrimfanException failure) {
+        if (failure.getCode() == Code.UNAVAILABLE) {
+            throw failure;
+        }
+    }
+
+    private Map<Long, GroupLayout> parseLayouts(List<byte[]> jsons) {
+        Map<Long, GroupLayout> layouts = new HashMap<>();
+        for (byte[] json : jsons) {
+            GroupLayout layout = layoutsByJson.computeIfAbsent(ByteBuffer.wrap(json), _ -> GroupLayout.parse(json));
+            layouts.put(layout.getId(), layout);
+        }
+        return layouts;
+    }
+}
