@@ -29,7 +29,6 @@ public final class AdmissionController {
     private final RowMemory rowMemory;
     private final QueueMonitor eventLoopQueue = new QueueMonitor();
     private final QueueMonitor storeQueue = new QueueMonitor();
-    private final QueueMonitor responseQueue = new QueueMonitor();
     private final Map<String, QueueMonitor> partitionQueues = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
@@ -104,10 +103,7 @@ public final class AdmissionController {
         if (share.hasSlowUpload()) {
             return;
         }
-        if (complete) {
-            responseQueue.recordLatency(nowNanos - share.startNanos());
-        }
-        window.addResponse(share, nowNanos);
+        window.addResponse(share, complete, nowNanos);
         if (window.isFull()) {
             limit.update(window, sampleBottleneck(), nowNanos);
             window = new ResponseWindow(nowNanos);
@@ -115,7 +111,7 @@ public final class AdmissionController {
     }
 
     private Sample sampleBottleneck() {
-        return Stream.concat(Stream.of(eventLoopQueue, storeQueue, responseQueue), partitionQueues.values().stream())
+        return Stream.concat(Stream.of(eventLoopQueue, storeQueue), partitionQueues.values().stream())
                 .map(QueueMonitor::takeSample)
                 .max(Comparator.comparingLong(Sample::minLatencyNanos))
                 .orElseThrow();

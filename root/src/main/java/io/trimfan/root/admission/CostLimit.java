@@ -19,6 +19,7 @@ final class CostLimit {
     /** Stalls and random bursts pass sooner. */
     private static final int OVERLOAD_WINDOW_COUNT = Integer.getInteger("ex", 4);
 
+    private static final long MIN_EXCESS_NANOS = MILLISECONDS.toNanos(Long.getLong("du", 600));
     private static final long RECOVERY_NANOS = SECONDS.toNanos(1);
     private static final long BASELINE_TIME_CONSTANT_NANOS = SECONDS.toNanos(Long.getLong("tc", 3));
 
@@ -28,10 +29,14 @@ final class CostLimit {
     private double maxCost = Double.POSITIVE_INFINITY;
     private double meanCost = 1;
     private double baselineNanos;
+    private double usualThroughput;
     private long lastRefusalNanos;
 
     /** The lowest latency since it rose above the target. Infinite while it is below. */
     private double minExcessLatencyNanos = Double.POSITIVE_INFINITY;
+
+    /** The cost that was answered since the latency rose above the target. */
+    private double excessCost;
 
     /** The number of consecutive windows with evidence of overload. */
     private int evidenceCount;
@@ -58,23 +63,25 @@ final class CostLimit {
     }
 
     void update(ResponseWindow window, Sample bottleneck, long nowNanos) {
-        double latencyNanos = (double) bottleneck.minLatencyNanos();
+        double latencyNanos = Math.max((double) bottleneck.minLatencyNanos(), window.getCompleteLatencyNanos());
         double queueNanos = QUEUE_SHARE * window.getTimeoutNanos();
         double excessNanos = latencyNanos - baselineNanos - queueNanos;
         minExcessLatencyNanos = excessNanos > 0 ? Math.min(minExcessLatencyNanos, latencyNanos) : Double.POSITIVE_INFINITY;
-        boolean isGrowing = excessNanos > 0 && (bottleneck.hasExpiry() || latencyNanos > minExcessLatencyNanos + queueNanos);
+        excessCost = excessNanos > 0 ? excessCost + window.getCost() : 0;
+        boolean isGrowing = excessNanos > 0 && (bottleneck.hasExpiry() || latencyNanos > minExcessLatencyNanos + queueNanos / 2);
         // Without arrivals a backlog is draining, although each of its responses is later than the previous one.
         evidenceCount = isGrowing && window.hasArrival() ? evidenceCount + 1 : 0;
 
         if (isActive()) {
             setMaxCost(window, maxCost + GAIN * computeCorrection(window, excessNanos));
-        } else if (evidenceCount >= OVERLOAD_WINDOW_COUNT && window.isNearTimeout()) {
+        } else if (evidenceCount >= OVERLOAD_WINDOW_COUNT && excessCost >= usualThroughput * MIN_EXCESS_NANOS && window.isNearTimeout()) {
             lastRefusalNanos = nowNanos;
             setMaxCost(window, computeCostAtTarget(window, excessNanos));
         }
+        double weight = Math.min(1, (double) window.getLengthNanos() / BASELINE_TIME_CONSTANT_NANOS);
+        usualThroughput += weight * (window.getThroughput() - usualThroughput);
         // The queue that the limit allows must not become the baseline. A limit of one request allows none.
         if (!isActive() || maxCost <= meanCost || latencyNanos < baselineNanos) {
-            double weight = Math.min(1, (double) window.getLengthNanos() / BASELINE_TIME_CONSTANT_NANOS);
             baselineNanos += weight * Math.min(latencyNanos - baselineNanos, queueNanos);
         }
         if (Boolean.getBoolean("dbg")) System.out.printf("DBG t=%d len=%d S=%.0f x=%b base=%.0f lat=%.0f thr=%.0f lim=%.1f%n", nowNanos / 1000000 % 100000, window.getLengthNanos() / 1000000, latencyNanos / 1e6, bottleneck.hasExpiry(), baselineNanos / 1e6, window.getLatencyNanos() / 1e6, window.getThroughput() * 1e9 / window.getMeanCost(), getRequestCount());
@@ -95,7 +102,7 @@ final class CostLimit {
     }
 
     /** By Little's law, the cost in progress is the throughput times the latency. */
-    private static double computeCostAtTarget(ResponseWindow window, double excessNanos) {
-        return window.getThroughput() * Math.max(QUEUE_SHARE * window.getTimeoutNanos(), window.getLatencyNanos() - excessNanos);
+    private double computeCostAtTarget(ResponseWindow window, double excessNanos) {
+        return window.getThroughput() * Math.max(baselineNanos + QUEUE_SHARE * window.getTimeoutNanos(), window.getLatencyNanos() - excessNanos);
     }
 }

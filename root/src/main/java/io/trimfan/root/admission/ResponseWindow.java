@@ -1,5 +1,6 @@
 package io.trimfan.root.admission;
 
+import java.util.LongSummaryStatistics;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** The responses of one measurement period. Not thread-safe. */
@@ -11,6 +12,7 @@ final class ResponseWindow {
     private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
 
     private final long startNanos;
+    private final LongSummaryStatistics completeLatencies = new LongSummaryStatistics();
     private long lengthNanos;
     private int responseCount;
     private double costSum;
@@ -22,7 +24,10 @@ final class ResponseWindow {
         this.startNanos = startNanos;
     }
 
-    void addResponse(RequestPermit.Share share, long nowNanos) {
+    void addResponse(RequestPermit.Share share, boolean complete, long nowNanos) {
+        if (complete) {
+            completeLatencies.accept(nowNanos - share.startNanos());
+        }
         lengthNanos = nowNanos - startNanos;
         responseCount++;
         costSum += (double) share.cost();
@@ -49,6 +54,15 @@ final class ResponseWindow {
     /** Whether responses take so long that a longer queue would make them fail. */
     boolean isNearTimeout() {
         return getLatencyNanos() > getTimeoutNanos() / 2;
+    }
+
+    /** Returns the mean latency of the complete responses, or 0 if there are none. */
+    double getCompleteLatencyNanos() {
+        return completeLatencies.getAverage();
+    }
+
+    double getCost() {
+        return costSum;
     }
 
     double getMeanCost() {

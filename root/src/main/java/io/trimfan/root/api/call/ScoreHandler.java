@@ -63,6 +63,7 @@ public final class ScoreHandler {
     private CompletableFuture<HttpData> scoreRequest(
             ServiceRequestContext context, ApiCodec codec, byte[] body, Permit permit) {
         long bodyNanos = System.nanoTime();
+        permit.acceptBody();
         ScoreArguments arguments = codec.decodeScoreRequest(body, resolver);
         ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()));
         if (arguments.debug()) {
