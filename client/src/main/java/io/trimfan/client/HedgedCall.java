@@ -117,8 +117,13 @@ final class HedgedCall<Q, R> {
         }
         long now = System.nanoTime();
         long ageNanos = now - attempt.startNanos;
-        attempt.connection.ejectIfSilentSince(now - Math.min(ageNanos, deadlineNanos / SILENCE_DIVISOR));
+        long silenceStartNanos = now - Math.min(ageNanos, deadlineNanos / SILENCE_DIVISOR);
+        attempt.connection.ejectIfSilentSince(silenceStartNanos);
         boolean isEjected = !attempt.connection.isAvailable();
+        if (isEjected && !wasEjected) {
+            // If the root itself has stalled, none of its connections answers, so it gets no hedge to add to its load.
+            attempt.connection.getRoot().getConnections().forEach(other -> other.ejectIfSilentSince(silenceStartNanos));
+        }
         if (wasEjected && isEjected) {
             tryAnotherAttempt(Reason.STALLED);
         } else if (policy.isWorthHedging(ageNanos, deadlineNanos - getElapsedNanos())) {
@@ -138,8 +143,8 @@ final class HedgedCall<Q, R> {
         if (attempts.size() == RetryPolicy.MAX_ATTEMPT_COUNT || !hasTimeForAttempt()) {
             return;
         }
-        // A root that has answered would give the same answer again.
-        boolean acceptsAnyRoot = reason != Reason.REFUSED && reason != Reason.BAD_ANSWER;
+        // Unless the connection is at fault, the same root would give the same answer, and no sooner.
+        boolean acceptsAnyRoot = reason == Reason.STALLED || reason == Reason.UNAVAILABLE;
         RootConnection connection =
                 pool.selectConnection(Lists.transform(attempts, attempt -> attempt.connection), acceptsAnyRoot);
         if (connection == null) {

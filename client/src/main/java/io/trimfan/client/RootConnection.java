@@ -121,7 +121,7 @@ final class RootConnection {
                             lastResponseNanos = System.nanoTime();
                             root.recordAdmission(status.isOk() || retryForbidden);
                         } else if (status.getCode() == Status.Code.UNAVAILABLE) {
-                            eject();
+                            ejectUntilProbed();
                         }
                         listener.accept(new Outcome<>(status, responseHeaders, response, retryForbidden));
                     }
@@ -136,7 +136,7 @@ final class RootConnection {
     /** Ejects this connection unless it has delivered a response or a health check since {@code nanos}. */
     void ejectIfSilentSince(long nanos) {
         if (lastResponseNanos - nanos < 0) {
-            eject();
+            ejectUntilProbed();
         }
     }
 
@@ -149,7 +149,7 @@ final class RootConnection {
         channel.shutdownNow();
     }
 
-    private void eject() {
+    private void ejectUntilProbed() {
         if (ejected.compareAndSet(false, true)) {
             sendProbe();
         }
@@ -159,7 +159,7 @@ final class RootConnection {
     private void watchState() {
         ConnectivityState state = channel.getState(false);
         if (state != ConnectivityState.READY) {
-            eject();
+            ejectUntilProbed();
         }
         if (state != ConnectivityState.SHUTDOWN) {
             channel.notifyWhenStateChanged(state, this::watchState);

@@ -121,6 +121,21 @@ class ScoringClientTest {
     }
 
     @Test
+    void stalledOnlyRootGetsNoHedge() {
+        connect(first);
+        for (int count = 0; count < 50; count++) {
+            assertThat(client.score(REQUEST).join().getComplete()).isTrue();
+        }
+        first.paused = true;
+        var _ = sendAndWaitForArrival();
+        for (int count = 0; count < 5; count++) {
+            scheduler.fireTimers();
+        }
+        assertThat(client.getCounts().hedgeCount()).isZero();
+        assertThat(client.getAvailableRoots()).isEmpty();
+    }
+
+    @Test
     void rootWithOpenCallsGetsFewerNewOnes() {
         connect(first, second);
         first.paused = true;

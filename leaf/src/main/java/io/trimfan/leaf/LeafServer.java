@@ -99,7 +99,7 @@ public final class LeafServer implements AutoCloseable {
     public void close() {
         ModelManager manager = models;
         if (manager != null && manager.getState().activeModel() != null) {
-            manager.withdraw();
+            manager.stopServing();
             Uninterruptibles.sleepUninterruptibly(ModelManager.DRAIN_PERIOD);
         }
         registry.close();

@@ -94,7 +94,7 @@ public final class ModelManager {
     }
 
     /** Stops taking requests for good. Frames already sent are scored for the drain period. */
-    public void withdraw() {
+    public void stopServing() {
         scheduler.execute(() -> {
             withdrawn = true;
             reconcileModels();

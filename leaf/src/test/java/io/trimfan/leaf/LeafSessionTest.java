@@ -171,7 +171,7 @@ class LeafSessionTest {
         completeHandshake(2);
         startCanary("v2");
         int standbyId = link.getLatest(Standby.class).version().versionId();
-        models.withdraw();
+        models.stopServing();
         scheduler.advanceToMillis(ModelManager.DRAIN_PERIOD.toMillis());
 
         assertThat(link.getMessages()).endsWith(new Message.Withdrawal(), new Standby(null));

@@ -103,10 +103,10 @@ public final class ReplicaSet {
         for (Iterator<Replica> iterator = replicas.iterator(); iterator.hasNext(); ) {
             Replica replica = iterator.next();
             // A leaf that has left the registry keeps a healthy connection: the registry may be the one at fault.
-            boolean gone =
+            boolean isRemovable =
                     replica.getHealth() == Health.DISCONNECTED && !registeredEndpoints.contains(replica.getEndpoint());
-            replica.maintainConnection(!gone && usableCount < SUBSET_SIZE, delayFactor, nowNanos);
-            if (gone) {
+            replica.maintainConnection(!isRemovable && usableCount < SUBSET_SIZE, delayFactor, nowNanos);
+            if (isRemovable) {
                 iterator.remove();
 
             } else if (isUsable(replica, nowNanos)) {
