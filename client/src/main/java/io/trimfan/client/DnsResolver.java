@@ -1,7 +1,6 @@
 package io.trimfan.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -34,6 +33,10 @@ final class DnsResolver implements Supplier<Set<InetSocketAddress>> {
 
     private static final System.Logger LOGGER = System.getLogger(DnsResolver.class.getName());
 
+    /** All clients share one daemon thread. */
+    private static final EventLoopGroup EVENT_LOOPS = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("trimfan-dns", true), NioIoHandler.newFactory());
+
     private final List<HostAndPort> targets;
     private final DnsServerAddressStreamProvider nameServers;
     private final SetMultimap<HostAndPort, InetSocketAddress> addressesByTarget = HashMultimap.create();
@@ -48,16 +51,13 @@ final class DnsResolver implements Supplier<Set<InetSocketAddress>> {
 
     @Override
     public Set<InetSocketAddress> get() {
-        EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory("trimfan-dns", true), NioIoHandler.newFactory());
-        try (DnsNameResolver resolver = new DnsNameResolverBuilder(eventLoops.next())
+
+        try (DnsNameResolver resolver = new DnsNameResolverBuilder(EVENT_LOOPS.next())
                 .datagramChannelType(NioDatagramChannel.class)
                 .socketChannelType(NioSocketChannel.class)
                 .nameServerProvider(nameServers)
                 .build()) {
             targets.forEach(target -> resolveTarget(resolver, target));
-        } finally {
-            var _ = eventLoops.shutdownGracefully(0, 0, SECONDS);
         }
         return Set.copyOf(addressesByTarget.values());
     }

@@ -6,18 +6,22 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 
 /**
- * Estimates from one connection's requests and answers how soon its replica answers, and whether it has stopped answering.
- * Thread-safe.
+ * Estimates from one connection's requests and answers how soon its replica answers, and whether it has stopped answering. A new
+ * connection needs a new detector, since the old one's pending requests are never answered. Thread-safe.
  */
 public final class FailureDetector {
     /** A busy machine or a garbage collection explains a shorter silence. */
     static final long MIN_SUSPECT_SILENCE_NANOS = MILLISECONDS.toNanos(40);
 
-    /** An avoided replica gives no samples, so its estimate decays until it is tried again. */
+    /** A replica that gets neither calls nor probes gives no samples, so its estimate halves until it is tried again. */
     static final long IDLE_HALF_LIFE_NANOS = SECONDS.toNanos(1);
 
     private static final int SUSPECT_LATENCY_FACTOR = 3;
-    private static final int SMOOTHING_DIVISOR = 8;
+
+    // A sample moves an average by this share of their difference.
+    private static final int USUAL_DIVISOR = 8;
+    private static final int RECENT_DIVISOR = 4;
+    private static final int PROBE_DIVISOR = 2;
 
     @GuardedBy("this")
     private int pendingCount;
@@ -26,29 +30,41 @@ public final class FailureDetector {
     @GuardedBy("this")
     private long lastActivityNanos;
 
+    /** Of calls only, and without the effect of stalls. */
     @GuardedBy("this")
-    private long meanLatencyNanos;
+    private long usualLatencyNanos;
+
+    @GuardedBy("this")
+    private long recentLatencyNanos;
 
     public FailureDetector(long nowNanos) {
         lastActivityNanos = nowNanos;
     }
 
-    /** Records a request, which one call of {@link #recordAnswer} or {@link #recordUntimedAnswer} must follow. */
+    /** Records a call or a probe. Its answer must be recorded once, even if nobody waits for it any more. */
     public synchronized void recordRequest(long nowNanos) {
         if (pendingCount == 0) {
-            meanLatencyNanos = estimateLatencyNanos(nowNanos);
+            recentLatencyNanos = estimateLatencyNanos(nowNanos);
             lastActivityNanos = nowNanos;
         }
         pendingCount++;
     }
 
-    /** Records an answer, also one that its caller no longer waits for. */
     public synchronized void recordAnswer(long sentNanos, long nowNanos) {
-        meanLatencyNanos += (nowNanos - sentNanos - meanLatencyNanos) / SMOOTHING_DIVISOR;
+        long latencyNanos = nowNanos - sentNanos;
+        long maxSampleNanos = Math.max(MIN_SUSPECT_SILENCE_NANOS, 2 * usualLatencyNanos);
+        usualLatencyNanos += (Math.min(latencyNanos, maxSampleNanos) - usualLatencyNanos) / USUAL_DIVISOR;
+        recentLatencyNanos += (latencyNanos - recentLatencyNanos) / RECENT_DIVISOR;
         recordUntimedAnswer(nowNanos);
     }
 
-    /** Records an answer whose latency says nothing about that of a call, such as a heartbeat or a rejection. */
+    /** Records the answer to a heartbeat, by which an avoided replica can recover without delaying any call. */
+    public synchronized void recordProbeAnswer(long sentNanos, long nowNanos) {
+        recentLatencyNanos += (nowNanos - sentNanos - recentLatencyNanos) / PROBE_DIVISOR;
+        recordUntimedAnswer(nowNanos);
+    }
+
+    /** Records an answer whose latency says nothing about that of a call, such as a handshake or an error. */
     public synchronized void recordUntimedAnswer(long nowNanos) {
         pendingCount--;
         lastActivityNanos = nowNanos;
@@ -59,21 +75,28 @@ public final class FailureDetector {
         return pendingCount == 0 ? 0 : Math.max(0, nowNanos - lastActivityNanos);
     }
 
+    /** Returns how long no request has been pending. */
+    public synchronized long getIdleNanos(long nowNanos) {
+        return pendingCount > 0 ? 0 : Math.max(0, nowNanos - lastActivityNanos);
+    }
+
     /** Estimates the latency of a request that is sent now. It is 0 before the first request. */
     public synchronized long estimateLatencyNanos(long nowNanos) {
-        if (pendingCount > 0) {
-            return Math.max(meanLatencyNanos, getSilenceNanos(nowNanos));
-        }
-        double halfLifeCount = (double) Math.max(0, nowNanos - lastActivityNanos) / IDLE_HALF_LIFE_NANOS;
-        return (long) (meanLatencyNanos * Math.pow(0.5, halfLifeCount));
+        long halvingCount = Math.min(getIdleNanos(nowNanos) / IDLE_HALF_LIFE_NANOS, Long.SIZE - 1);
+        return Math.max(recentLatencyNanos >> halvingCount, getSilenceNanos(nowNanos));
     }
 
     /**
      * Whether the replica is presumed to have failed, which lasts until its next answer. It then gets no new calls while there
      * is another, and its pending calls fail over without spending a hedge.
      */
-    public synchronized boolean isSuspected(long nowNanos) {
-        return getSilenceNanos(nowNanos)
-                >= Math.max(MIN_SUSPECT_SILENCE_NANOS, SUSPECT_LATENCY_FACTOR * meanLatencyNanos);
+    public boolean isSuspected(long nowNanos) {
+        return isSuspected(nowNanos, Long.MAX_VALUE);
+    }
+
+    /** Like {@link #isSuspected(long)}, for a call whose {@code timeoutNanos} may be too short for the usual minimum. */
+    public synchronized boolean isSuspected(long nowNanos, long timeoutNanos) {
+        long minSilenceNanos = Math.min(MIN_SUSPECT_SILENCE_NANOS, timeoutNanos / 2);
+        return getSilenceNanos(nowNanos) >= Math.max(minSilenceNanos, SUSPECT_LATENCY_FACTOR * usualLatencyNanos);
     }
 }

@@ -39,6 +39,25 @@ class FailureDetectorTest {
         assertThat(detector.estimateLatencyNanos(nowNanos)).isCloseTo(LATENCY_NANOS / 2, withinPercentage(1));
     }
 
+    @Test
+    void probesLowerTheEstimateButNotTheUsualLatency() {
+        long nowNanos = recordSlowCalls();
+        for (int count = 0; count < 4; count++) {
+            detector.recordRequest(nowNanos);
+            detector.recordProbeAnswer(nowNanos, nowNanos);
+        }
+        assertThat(detector.estimateLatencyNanos(nowNanos)).isLessThan(LATENCY_NANOS / 10);
+        detector.recordRequest(nowNanos);
+        assertThat(detector.isSuspected(nowNanos + 2 * LATENCY_NANOS)).isFalse();
+    }
+
+    @Test
+    void shortTimeoutShortensTheSilenceAndIdleTimeIsNoSilence() {
+        detector.recordRequest(1000);
+        assertThat(detector.isSuspected(1049, 100)).isFalse();
+        assertThat(detector.isSuspected(1050, 100)).isTrue();
+    }
+
     /** Returns the time of the last answer. */
     private long recordSlowCalls() {
         int callCount = 100;
