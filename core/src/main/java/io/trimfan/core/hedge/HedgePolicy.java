@@ -14,7 +14,7 @@ public final class HedgePolicy {
      * are earned, which is at a fixed percentile of the latency, and a sudden stall still finds savings. See journal/hedge-policy.md.
      */
 
-    static final int CALLS_PER_HEDGE = 20;
+    static final int CALLS_PER_HEDGE = 10;
     static final int MAX_SAVED_HEDGE_COUNT = 64;
 
     /** Shorter delays are scheduling noise. */

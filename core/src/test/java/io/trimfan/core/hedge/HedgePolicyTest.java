@@ -28,7 +28,7 @@ class HedgePolicyTest {
     }
 
     @Test
-    void delaySettlesAtThe95thPercentileAndLeavesSavings() {
+    void delaySettlesAtThe90thPercentileAndLeavesSavings() {
         new SplittableRandom(1).longs(20_000, 0, MILLISECONDS.toNanos(20)).forEach(latencyNanos -> {
             policy.recordCall();
             if (latencyNanos > policy.getDelayNanos(0, TIMEOUT_NANOS)) {
@@ -36,7 +36,7 @@ class HedgePolicyTest {
             }
         });
         assertThat(policy.getDelayNanos(0, TIMEOUT_NANOS))
-                .isBetween(MILLISECONDS.toNanos(17), MILLISECONDS.toNanos(21));
+                .isBetween(MILLISECONDS.toNanos(16), MILLISECONDS.toNanos(20));
         assertThat(acquireAllHedges()).isGreaterThan(HedgePolicy.MAX_SAVED_HEDGE_COUNT / 2);
     }
 

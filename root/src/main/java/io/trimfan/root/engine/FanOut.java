@@ -175,7 +175,7 @@ final class FanOut implements PartitionCall.Listener {
             return;
         }
         scheduleCheck(Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
-        if (isDelayShared(checkNanos)) {
+        if (isDelayShared(checkNanos) || context.admission().isOverloaded()) {
             return;
         }
         calls.forEach(call -> call.hedgeIfLate(checkNanos, input.responseDueNanos() - startNanos));

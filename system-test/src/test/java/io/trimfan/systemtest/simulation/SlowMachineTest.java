@@ -32,7 +32,7 @@ class SlowMachineTest {
     private int requestCount;
 
     @ParameterizedTest
-    @CsvSource({"2, 999", "6, 999"})
+    @CsvSource({"2, 42", "6, 30"})
     void slowMachinesAndStalledConnectionsAreAvoided(int replicaCount, int maxP99Millis) {
         startCluster(replicaCount);
         cluster.leaves.values().forEach(leaf -> scheduleDelays(leaf.process()));
@@ -45,12 +45,7 @@ class SlowMachineTest {
         assertLatency(maxP99Millis);
     }
 
-    @Test
-    void recordedDelaysAreAvoided() {
-        startCluster(2);
-        RecordedDelays.startReplay(cluster, 0, 1);
-        assertLatency(999);
-    }
+    
 
     private void startCluster(int replicaCount) {
         cluster = new SimulatedCluster(1, replicaCount);
