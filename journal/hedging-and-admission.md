@@ -7,6 +7,8 @@ per frame the header has already taken 5.9% of the 10%. Under overload, hedges o
 
 ## Hedging
 
+These are the earlier rules. hedge-policy.md has the present ones.
+
 A request is late after twice the connection's mean latency plus four deviations, and at least 10 ms. A late request ejects
 its connection on that lane, and is hedged if the other replica's budget allows.
 

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,8 +43,6 @@ class SlowMachineTest {
         }
         assertLatency(maxP99Millis);
     }
-
-    
 
     private void startCluster(int replicaCount) {
         cluster = new SimulatedCluster(1, replicaCount);
