@@ -32,3 +32,6 @@ The floor of 5 ms was not taken, because a canary that is a few milliseconds slo
 
 With delays recorded on a contended root, every variant gave a p50 of 18 ms and a p99 of 64 to 74 ms, as did the previous rules. Under 0.5%
 of the frames were hedged, or 1.2% without the wait for a quarter. That suggests delays of the root itself, which only the client can avoid.
+
+Two cases of `SaturatedLinkTest` began to fail, and hedges on the saturated link were the first guess. But one case sent none, and over 32
+seeds the previous rules failed them 5 and 7 times, and the new ones 4 times each. Mean completions were 1,053 and 208 before, and 1,045 and 210 after.
