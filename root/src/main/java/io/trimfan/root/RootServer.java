@@ -50,7 +50,10 @@ public final class RootServer implements AutoCloseable {
     public RootServer(RootOptions options) {
         node = options.node();
         URI otlpEndpoint = options.otlpEndpoint();
-        traces = otlpEndpoint == null ? null : TraceExporter.createOtlp(otlpEndpoint, node.id());
+        traces = otlpEndpoint == null
+                ? null
+                : TraceExporter.createOtlp(
+                        otlpEndpoint, System.getenv().getOrDefault("OTEL_EXPORTER_OTLP_HEADERS", ""), node.id());
         TlsFiles tls = node.credentials().getTls();
         SslContext sslContext = tls == null ? null : tls.createClientContext();
         store = FeatureStore.open(options.featureStore(), node.credentials());

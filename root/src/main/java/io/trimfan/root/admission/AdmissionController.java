@@ -1,18 +1,12 @@
 package io.trimfan.root.admission;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.root.admission.QueueMonitor.Sample;
-import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Comparator;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -63,18 +63,24 @@ final class CostLimit {
     }
 
     void update(ResponseWindow window, Sample bottleneck, long nowNanos) {
-        double latencyNanos = Math.max((double) bottleneck.minLatencyNanos(), window.getCompleteLatencyNanos());
+        double latencyNanos = Math.max(
+                (double) bottleneck.minLatencyNanos(),
+                window.getCompleteLatencyNanos() - Integer.getInteger("k", 0) * 0.01 * window.getTimeoutNanos());
         double queueNanos = QUEUE_SHARE * window.getTimeoutNanos();
         double excessNanos = latencyNanos - baselineNanos - queueNanos;
-        minExcessLatencyNanos = excessNanos > 0 ? Math.min(minExcessLatencyNanos, latencyNanos) : Double.POSITIVE_INFINITY;
+        minExcessLatencyNanos =
+                excessNanos > 0 ? Math.min(minExcessLatencyNanos, latencyNanos) : Double.POSITIVE_INFINITY;
         excessCost = excessNanos > 0 ? excessCost + window.getCost() : 0;
-        boolean isGrowing = excessNanos > 0 && (bottleneck.hasExpiry() || latencyNanos > minExcessLatencyNanos + queueNanos / 2);
+        boolean isGrowing =
+                excessNanos > 0 && (bottleneck.hasExpiry() || latencyNanos > minExcessLatencyNanos + queueNanos / 2);
         // Without arrivals a backlog is draining, although each of its responses is later than the previous one.
         evidenceCount = isGrowing && window.hasArrival() ? evidenceCount + 1 : 0;
 
         if (isActive()) {
             setMaxCost(window, maxCost + GAIN * computeCorrection(window, excessNanos));
-        } else if (evidenceCount >= OVERLOAD_WINDOW_COUNT && excessCost >= usualThroughput * MIN_EXCESS_NANOS && window.isNearTimeout()) {
+        } else if (evidenceCount >= OVERLOAD_WINDOW_COUNT
+                && excessCost >= usualThroughput * MIN_EXCESS_NANOS
+                && window.isNearTimeout()) {
             lastRefusalNanos = nowNanos;
             setMaxCost(window, computeCostAtTarget(window, excessNanos));
         }
@@ -84,7 +90,17 @@ final class CostLimit {
         if (!isActive() || maxCost <= meanCost || latencyNanos < baselineNanos) {
             baselineNanos += weight * Math.min(latencyNanos - baselineNanos, queueNanos);
         }
-        if (Boolean.getBoolean("dbg")) System.out.printf("DBG t=%d len=%d S=%.0f x=%b base=%.0f lat=%.0f thr=%.0f lim=%.1f%n", nowNanos / 1000000 % 100000, window.getLengthNanos() / 1000000, latencyNanos / 1e6, bottleneck.hasExpiry(), baselineNanos / 1e6, window.getLatencyNanos() / 1e6, window.getThroughput() * 1e9 / window.getMeanCost(), getRequestCount());
+        if (Boolean.getBoolean("dbg"))
+            System.out.printf(
+                    "DBG t=%d len=%d S=%.0f x=%b base=%.0f lat=%.0f thr=%.0f lim=%.1f%n",
+                    nowNanos / 1000000 % 100000,
+                    window.getLengthNanos() / 1000000,
+                    latencyNanos / 1e6,
+                    bottleneck.hasExpiry(),
+                    baselineNanos / 1e6,
+                    window.getLatencyNanos() / 1e6,
+                    window.getThroughput() * 1e9 / window.getMeanCost(),
+                    getRequestCount());
     }
 
     private void setMaxCost(ResponseWindow window, double cost) {
@@ -103,6 +119,8 @@ final class CostLimit {
 
     /** By Little's law, the cost in progress is the throughput times the latency. */
     private double computeCostAtTarget(ResponseWindow window, double excessNanos) {
-        return window.getThroughput() * Math.max(baselineNanos + QUEUE_SHARE * window.getTimeoutNanos(), window.getLatencyNanos() - excessNanos);
+        return window.getThroughput()
+                * Math.max(
+                        baselineNanos + QUEUE_SHARE * window.getTimeoutNanos(), window.getLatencyNanos() - excessNanos);
     }
 }

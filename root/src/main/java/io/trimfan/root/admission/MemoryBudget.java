@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * way to a smaller one, so a stalled client cannot cause refusals for the others.
  */
 public final class MemoryBudget {
+    private static final int SMALL_DIVISOR = 256;
+
+    /** Small reservations may exceed the capacity by this share, so that a few large ones cannot exclude them. */
+    private static final int HEADROOM_DIVISOR = 8;
+
     private final long capacity;
 
     @GuardedBy("this")
@@ -74,13 +79,15 @@ public final class MemoryBudget {
                 if (closed) {
                     return false;
                 }
-                if (usedBytes + addedBytes > capacity) {
+                if (addedBytes > 0 && usedBytes + addedBytes > capacity) {
                     // It holds more than addedBytes, so one revocation suffices.
                     revoked = findLargestRevocable(byteCount + addedBytes);
-                    if (revoked == null) {
+                    if (revoked != null) {
+                        revoked.close();
+                    } else if (byteCount + addedBytes > capacity / SMALL_DIVISOR
+                            || usedBytes + addedBytes > capacity + capacity / HEADROOM_DIVISOR) {
                         return false;
                     }
-                    revoked.close();
                 }
                 byteCount += addedBytes;
                 usedBytes += addedBytes;

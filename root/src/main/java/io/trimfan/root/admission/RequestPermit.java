@@ -23,7 +23,13 @@ public final class RequestPermit implements Permit {
      * @param startNanos when its body had arrived; the time before is the client's
      * @param hasSlowUpload whether the upload took so much of the timeout that the outcome says nothing about the root
      */
-    record Share(long startNanos, long timeoutNanos, boolean hasSlowUpload, long cost, int partitionCount, Reservation memory) {}
+    record Share(
+            long startNanos,
+            long timeoutNanos,
+            boolean hasSlowUpload,
+            long cost,
+            int partitionCount,
+            Reservation memory) {}
 
     private final AdmissionController controller;
     private final long admissionNanos;
@@ -73,7 +79,8 @@ public final class RequestPermit implements Permit {
             memory.close();
             throw createOverloadError();
         }
-        share = new Share(bodyNanos, timeoutNanos, bodyNanos - admissionNanos > timeoutNanos / 2, cost, partitionCount, memory);
+        share = new Share(
+                bodyNanos, timeoutNanos, bodyNanos - admissionNanos > timeoutNanos / 2, cost, partitionCount, memory);
     }
 
     /** Records how long the request waited for its event loop. After half of the timeout, newer requests had precedence. */

@@ -1,7 +1,8 @@
 package io.trimfan.root.admission;
 
-import java.util.LongSummaryStatistics;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LongSummaryStatistics;
 
 /** The responses of one measurement period. Not thread-safe. */
 final class ResponseWindow {

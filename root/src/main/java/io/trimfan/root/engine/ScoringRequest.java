@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One request on its lane: fetches a snapshot, fans it out, and answers before the deadline with whatever it has. */
 final class ScoringRequest implements FanOut.Listener {
@@ -36,7 +37,7 @@ final class ScoringRequest implements FanOut.Listener {
     private List<PartitionTarget> targets = List.of();
     private long requestId;
     private long fetchNanos;
-    private boolean fetchFailed;
+    private @Nullable String fetchError;
     private int restartCount;
 
     ScoringRequest(EngineContext context, Lane lane, ScoreQuery query, RequestPermit permit) {
@@ -102,8 +103,11 @@ final class ScoringRequest implements FanOut.Listener {
                     context.metrics().recordStage(Stage.FETCH, elapsedNanos);
                     FetchedRows userRows = user.collectRows();
                     FetchedRows candidateRows = candidates.collectRows();
-                    fetchFailed |= !userRows.failedIndexes().isEmpty()
-                            || !candidateRows.failedIndexes().isEmpty();
+                    if (!userRows.failedIndexes().isEmpty()) {
+                        fetchError = user.describeFailure();
+                    } else if (!candidateRows.failedIndexes().isEmpty()) {
+                        fetchError = candidates.describeFailure();
+                    }
                     permit.reserveRows(userRows, candidateRows);
                     startFanOut(userRows, candidateRows, groups);
                 }));
@@ -134,9 +138,10 @@ final class ScoringRequest implements FanOut.Listener {
     @Override
     public void onResult(ScoreResult scoreResult) {
         long latencyNanos = getNanoTime() - permit.getAdmissionNanos();
-        permit.finishScoring(!fetchFailed && scoreResult.missingPartitions().isEmpty());
+        permit.finishScoring(
+                fetchError == null && scoreResult.missingPartitions().isEmpty());
         context.metrics().recordResponse(scoreResult, latencyNanos, latencyNanos > timeoutNanos);
-        result.complete(scoreResult);
+        result.complete(fetchError == null ? scoreResult : scoreResult.withFetchError(fetchError));
     }
 
     @Override

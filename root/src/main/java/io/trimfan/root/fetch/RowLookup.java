@@ -60,6 +60,16 @@ public final class RowLookup {
         return completion;
     }
 
+    /** Returns why {@link #collectRows} lists failed rows. */
+    public String describeFailure() {
+        return misses.stream()
+                .map(miss -> miss.row.call().rows)
+                .filter(fetch -> fetch.state() == Future.State.FAILED)
+                .map(fetch -> fetch.exceptionNow().toString())
+                .findFirst()
+                .orElse("the feature store did not answer before the fetch timeout");
+    }
+
     /** Ends the lookup with the rows that have arrived. The others count as failed. */
     public FetchedRows collectRows() {
         BitSet failedIndexes = new BitSet();

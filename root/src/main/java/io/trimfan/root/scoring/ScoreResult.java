@@ -16,6 +16,10 @@ public record ScoreResult(
         List<MissingPartition> missingPartitions,
         FeatureSnapshot snapshot,
         Timeline timeline) {
+    public ScoreResult withFetchError(String error) {
+        return new ScoreResult(requestId, results, missingPartitions, snapshot, timeline.withFetchError(error));
+    }
+
     public boolean isComplete() {
         return missingPartitions.isEmpty()
                 && results.stream().allMatch(result -> result.unscored().isEmpty());

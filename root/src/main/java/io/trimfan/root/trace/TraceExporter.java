@@ -1,9 +1,11 @@
 package io.trimfan.root.trace;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.RateLimiter;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.opentelemetry.api.common.Attributes;
@@ -15,6 +17,7 @@ import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
+import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporterBuilder;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
@@ -26,6 +29,7 @@ import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +38,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 
 /**
- * Exports the spans of the requests that their caller samples, and of those that were late or lack a partition. The
+ * Exports the spans of the requests that their caller samples, and of those that were late, lack a partition or had a failed fetch. The
  * spans are built afterwards from recorded times, on a thread of their own. Thread-safe.
  */
 public final class TraceExporter implements AutoCloseable {
@@ -74,19 +78,34 @@ public final class TraceExporter implements AutoCloseable {
         tracer = provider.get("io.trimfan.root");
     }
 
-    /** Sends spans by OTLP over HTTP to {@code endpoint}, such as {@code http://collector:4318/v1/traces}. */
-    public static TraceExporter createOtlp(URI endpoint, String rootId) {
+    /** Sends spans by OTLP over HTTP to {@code endpoint}, such as {@code http://collector:4318/v1/traces}. {@code headers} has the format of {@code OTEL_EXPORTER_OTLP_HEADERS}. */
+    public static TraceExporter createOtlp(URI endpoint, String headers, String rootId) {
         if (endpoint.getHost() == null || !List.of("http", "https").contains(endpoint.getScheme())) {
             throw invalidArgument("otlp-endpoint='%s', expected a URL such as http://HOST:4318/v1/traces", endpoint);
         }
-        return new TraceExporter(
-                OtlpHttpSpanExporter.builder().setEndpoint(endpoint.toString()).build(), rootId);
+        OtlpHttpSpanExporterBuilder builder = OtlpHttpSpanExporter.builder().setEndpoint(endpoint.toString());
+        try {
+            Splitter.on(',')
+                    .trimResults()
+                    .omitEmptyStrings()
+                    .withKeyValueSeparator(Splitter.on('=').limit(2).trimResults())
+                    .split(headers)
+                    .forEach((name, value) ->
+                            builder.addHeader(name, URLDecoder.decode(value.replace("+", "%2B"), UTF_8)));
+        } catch (IllegalArgumentException _) {
+            // The cause would quote a secret.
+            throw invalidArgument(
+                    "OTEL_EXPORTER_OTLP_HEADERS is invalid, expected NAME=VALUE,... with percent-encoded values");
+        }
+        return new TraceExporter(builder.build(), rootId);
     }
 
     /** Never blocks. */
     public void recordRequest(RequestHeaders headers, ScoreResult result, RequestTiming timing, boolean late) {
         Context parent = W3CTraceContextPropagator.getInstance().extract(Context.root(), headers, HEADER_GETTER);
-        boolean failed = late || !result.missingPartitions().isEmpty();
+        String fetchError = result.timeline().fetchError();
+        boolean failed =
+                late || fetchError != null || !result.missingPartitions().isEmpty();
         if ((failed || Span.fromContext(parent).getSpanContext().isSampled()) && rateLimiter.tryAcquire()) {
             Attributes attributes = Attributes.builder()
                     .put("trimfan.request_id", result.requestId())
@@ -135,11 +154,15 @@ public final class TraceExporter implements AutoCloseable {
                 .setStatus(failed ? StatusCode.ERROR : StatusCode.UNSET);
         Context context = parent.with(request);
         for (RequestTiming.Stage stage : timing.listStages()) {
-            tracer.spanBuilder(stage.name())
+            Span span = tracer.spanBuilder(stage.name())
                     .setParent(context)
                     .setStartTimestamp(timing.toTime(stage.startNanos()))
-                    .startSpan()
-                    .end(timing.toTime(stage.endNanos()));
+                    .startSpan();
+            String fetchError = timing.engine().fetchError();
+            if (fetchError != null && stage.name().equals("fetch")) {
+                span.setStatus(StatusCode.ERROR, fetchError);
+            }
+            span.end(timing.toTime(stage.endNanos()));
         }
         for (PartitionSpan partition : partitions) {
             tracer.spanBuilder("partition")

@@ -18,6 +18,7 @@ import io.trimfan.root.admission.MemoryBudget.Reservation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Rows of 64 KiB. The budget holds one request for 2,000 of them. */
@@ -47,6 +48,16 @@ class RowMemoryTest {
 
         assertRefused(() -> memory.reserveRows(second, USER, createRows(2000), 1), Code.RESOURCE_EXHAUSTED);
         assertRefused(() -> memory.reserveEstimate(LIST_CATALOG, 2000, 1), Code.RESOURCE_EXHAUSTED);
+    }
+
+    @Test
+    void smallReservationsHaveBoundedHeadroomBesideLargeOnes() {
+        MemoryBudget budget = new MemoryBudget(256);
+        assertThat(budget.openReservation().tryAdd(256)).isTrue();
+
+        assertThat(budget.openReservation().tryAdd(2)).isFalse();
+        assertThat(IntStream.range(0, 100).filter(_ -> budget.openReservation().tryAdd(1)))
+                .hasSize(32);
     }
 
     @Test

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Strings;
+import com.google.common.primitives.Bytes;
 import io.grpc.Status;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoringGrpc;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,17 @@ class CompressionTest extends AbstractApiTest {
 
         assertThat(stub.score(REQUEST).getResults(0).getScoresList()).containsExactly(0.5f);
         assertError(() -> stub.score(tooLong), Status.Code.RESOURCE_EXHAUSTED, "16777216 bytes");
+    }
+
+    @Test
+    void emptyGzipMembersAreSkippedOrRefused() throws IOException {
+        byte[] empty = compressText("gzip", "");
+        byte[] request = compressText("gzip", JSON_REQUEST);
+        byte[] manyEmpty = Bytes.concat(Collections.nCopies(200_000, empty).toArray(byte[][]::new));
+
+        assertThat(postBody("gzip", Bytes.concat(empty, request, empty)).statusCode())
+                .isEqualTo(200);
+        assertError(postBody("gzip", Bytes.concat(manyEmpty, request)), 400, "INVALID_ARGUMENT", "empty gzip members");
     }
 
     @Test

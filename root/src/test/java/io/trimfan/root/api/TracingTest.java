@@ -92,6 +92,20 @@ class TracingTest {
     }
 
     @Test
+    void failedFetchIsExportedWithItsReason() {
+        try (ApiFixture api = new ApiFixture(directory, Credentials.NONE, traces)) {
+            api.service.responder = query -> CompletableFuture.completedFuture(
+                    createResultOfTwoLeaves(query).withFetchError("connection reset"));
+            api.postJson("/v1/score", REQUEST);
+        }
+        traces.close();
+        assertThat(spans)
+                .filteredOn(span -> span.getName().equals("fetch"))
+                .extracting(span -> span.getStatus().getDescription())
+                .containsExactly("connection reset");
+    }
+
+    @Test
     void spansReachAnOtlpEndpoint() {
         Queue<String> bodies = new ConcurrentLinkedQueue<>();
         try (ClientPort collector = new ClientPort(
@@ -101,17 +115,22 @@ class TracingTest {
                                 "/v1/traces",
                                 (_, request) ->
                                         HttpResponse.of(request.aggregate().thenApply(body -> {
-                                            bodies.add(HexFormat.of()
-                                                    .formatHex(body.content().array()));
+                                            bodies.add(body.headers().get("x-api-key")
+                                                    + HexFormat.of()
+                                                            .formatHex(body.content()
+                                                                    .array()));
                                             return HttpResponse.of(200);
                                         }))));
                 TraceExporter otlp = TraceExporter.createOtlp(
-                        URI.create("http://127.0.0.1:%d/v1/traces".formatted(collector.getPort())), "r0");
+                        URI.create("http://127.0.0.1:%d/v1/traces".formatted(collector.getPort())),
+                        "a=b, x-api-key=Basic%20a+b==",
+                        "r0");
                 ApiFixture api = new ApiFixture(directory, Credentials.NONE, otlp)) {
             api.postJson("/v1/score", REQUEST, "traceparent", createTraceparent(TRACE_ID, "01"));
             await().atMost(ApiFixture.TIMEOUT).until(() -> bodies.stream().anyMatch(body -> body.contains(TRACE_ID)));
+            assertThat(bodies).allMatch(body -> body.startsWith("Basic a+b=="));
         }
-        assertThatThrownBy(() -> TraceExporter.createOtlp(URI.create("collector:4318"), "r0"))
+        assertThatThrownBy(() -> TraceExporter.createOtlp(URI.create("collector:4318"), "", "r0"))
                 .hasMessageContaining("otlp-endpoint='collector:4318'");
     }
 

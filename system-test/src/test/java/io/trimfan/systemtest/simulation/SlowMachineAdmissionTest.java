@@ -24,7 +24,8 @@ class SlowMachineAdmissionTest {
         RecordedDelays.startReplay(cluster, firstLeafIndex, slowdown);
 
         Outcome outcome = client.offerLoad(100, RecordedDelays.DURATION_SECONDS);
-        System.out.println("RES " + slowdown + " " + outcome.sentCount + " " + outcome.completeCount + " " + outcome.refusedCount);
+        System.out.println(
+                "RES " + slowdown + " " + outcome.sentCount + " " + outcome.completeCount + " " + outcome.refusedCount);
 
         assertThat(outcome.completeCount).isPositive();
         assertThat(outcome.refusedCount).isZero();

@@ -43,6 +43,9 @@ public final class Compression {
                 reserver.accept(length);
                 output.write(chunk, 0, length);
             }
+        } catch (StackOverflowError _) {
+            // GZIPInputStream recurses once per consecutive empty member.
+            throw invalidArgument("the request body has too many consecutive empty gzip members");
         } catch (IOException e) {
             throw new TrimfanException(
                     Code.INVALID_ARGUMENT, e, "the request body is not valid %s data: %s", encoding, e.getMessage());
