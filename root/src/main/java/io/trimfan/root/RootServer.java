@@ -13,6 +13,7 @@ import io.trimfan.root.api.ApiServer;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.LaneRuntime;
 import io.trimfan.root.engine.ScoringEngine;
+import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.root.warmup.RootWarmUp;
 import io.trimfan.store.FeatureStore;
@@ -70,7 +71,7 @@ public final class RootServer implements AutoCloseable {
                 options.trimming(),
                 options.rowReuse(),
                 new SplittableRandom().nextLong());
-        engine = new ScoringEngine(settings, runtimes, store::startFetch, registry::isConnected, meterRegistry);
+        engine = new ScoringEngine(settings, runtimes, RowSource.of(store), registry::isConnected, meterRegistry);
         meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);
         for (ShardState.Status status : ShardState.Status.values()) {
             meterRegistry.gauge(
@@ -92,7 +93,7 @@ public final class RootServer implements AutoCloseable {
         long feedDeadlineNanos =
                 System.nanoTime() + (store.subscribe(engine.getRowCache()) ? FEED_TIMEOUT.toNanos() : 0);
         if (node.warmUp()) {
-            RootWarmUp.warmUp(settings, settings.rowReuse().isEnabled(node.isLoopback()), store::startFetch, senders);
+            RootWarmUp.warmUp(settings, settings.rowReuse().isEnabled(node.isLoopback()), RowSource.of(store), senders);
         }
         logger.info("Reading the registry at {}", node.registry());
         while (!engine.isReady()

@@ -60,8 +60,45 @@ final class BackedFeatureStore implements FeatureStore {
     public CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids) {
         return startOperation(() -> {
             checkScope(scope);
-            return backend.fetchRows(scope, ids).thenCompose(encodedRows -> decodeRows(scope, ids, encodedRows));
+            @Nullable Row[] rows = new Row[ids.length];
+            return StoreFutures.combineAll(fetchRows(EntityKey.listKeys(scope, ids), true).stream()
+                            .map(part -> part.result().thenAccept(reads -> {
+                                for (int position = 0; position < reads.size(); position++) {
+                                    TrimfanException failure =
+                                            reads.get(position).failure();
+                                    if (failure != null) {
+                                        throw failure;
+                                    }
+                                    rows[part.indexes().get(position)] =
+                                            reads.get(position).row();
+                                }
+                            })))
+                    .<@Nullable Row[]>thenApply(_ -> rows);
         });
+    }
+
+    private List<FetchPart<List<RowRead>>> fetchRows(List<EntityKey> keys, boolean linearizable) {
+        return backend.fetchRows(keys, linearizable).stream()
+                .map(part -> new FetchPart<>(
+                        part.indexes(),
+                        part.result()
+                                .thenCompose(rows -> new RowDecoder(
+                                                layouts,
+                                                position ->
+                                                        keys.get(part.indexes().get(position)),
+                                                rows)
+                                        .decodeRows())))
+                .toList();
+    }
+
+    @Override
+    public List<FetchPart<List<RowRead>>> fetchRecentRows(List<EntityKey> keys) {
+        return fetchRows(keys, false);
+    }
+
+    @Override
+    public int getSlot(EntityKey key) {
+        return backend.getSlot(key);
     }
 
     @Override

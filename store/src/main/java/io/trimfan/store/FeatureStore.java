@@ -53,6 +53,15 @@ public interface FeatureStore extends AutoCloseable {
     /** Returns the row of each ID, with every write that was acknowledged before this call, or null if there is no such entity. */
     CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids);
 
+    /**
+     * Starts reading rows that may be slightly older than those of {@link #fetchRows}, but have this instance's acknowledged
+     * writes. Each part succeeds or fails alone.
+     */
+    List<FetchPart<List<RowRead>>> fetchRecentRows(List<EntityKey> keys);
+
+    /** Returns the slot whose {@linkplain ChangeListener#onProof proofs} apply to the entity. */
+    int getSlot(EntityKey key);
+
     /** Like {@link #fetchRows}, for a caller that can use some of the rows, or older ones, while a shard is stalled. */
     RowFetch startFetch(Scope scope, long[] ids);
 

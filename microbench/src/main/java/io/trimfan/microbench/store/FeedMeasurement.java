@@ -10,6 +10,7 @@ import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
+import io.trimfan.root.fetch.RowSource;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
@@ -93,7 +94,7 @@ public final class FeedMeasurement implements Callable<Integer> {
                 EventLoops lanes = new EventLoops("lane", 1);
                 ExecutorService executor = Executors.newCachedThreadPool()) {
             Scheduler lane = lanes.getSchedulers().getFirst();
-            RowCache cache = new RowCache(reader::startFetch, 448 << 20, lane, meters);
+            RowCache cache = new RowCache(RowSource.of(reader), 448 << 20, lane, meters);
             reader.subscribe(cache);
             long loadStartNanos = System.nanoTime();
             for (int firstId = 0; firstId < postCount; firstId += 20 * ROWS_PER_BATCH) {
@@ -129,7 +130,7 @@ public final class FeedMeasurement implements Callable<Integer> {
                     case "subscribe" ->
                         executor.execute(() -> IntStream.range(0, 149)
                                 .forEach(_ -> otherRoots.subscribe(
-                                        new RowCache(otherRoots::startFetch, 0, lane, new SimpleMeterRegistry()))));
+                                        new RowCache(RowSource.of(otherRoots), 0, lane, new SimpleMeterRegistry()))));
                     default ->
                         new ProcessBuilder("sh", "-c", action).inheritIO().start();
                 }

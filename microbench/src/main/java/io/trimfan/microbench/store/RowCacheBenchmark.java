@@ -4,9 +4,9 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
-import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
+import io.trimfan.root.fetch.RowSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -49,11 +49,11 @@ public class RowCacheBenchmark {
     public void fillCache() {
         Row row = SyntheticRows.createRow(1100);
         cache = new RowCache(
-                (_, ids) -> {
+                RowSource.ofScopes((_, ids) -> {
                     @Nullable Row[] rows = new Row[ids.length];
                     Arrays.fill(rows, row);
-                    return RowFetch.of(CompletableFuture.completedFuture(rows));
-                },
+                    return CompletableFuture.completedFuture(rows);
+                }),
                 448L * postCount,
                 new SimulatedScheduler(),
                 new SimpleMeterRegistry());

@@ -6,9 +6,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
-import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
+import io.trimfan.root.fetch.RowSource;
 import io.trimfan.store.feed.ChangeListener;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -71,7 +71,8 @@ public final class StoreLoadSimulation implements Callable<Integer> {
         popularityScale = solveScale(CANDIDATE_COUNT);
         leafRetentionSeconds = solveScale(leafRowCount) / popularityScale / leafRequestsPerSecond;
         MeterRegistry meters = new SimpleMeterRegistry();
-        RowCache cache = new RowCache(this::startFetch, (cacheMegabytes << 20) / 8 * 7, scheduler, meters);
+        RowCache cache =
+                new RowCache(RowSource.ofScopes(this::startFetch), (cacheMegabytes << 20) / 8 * 7, scheduler, meters);
         // The leaves are warm, and the root is cold.
         float[] writeSeconds = new float[postCount];
         for (int id = 0; id < postCount; id++) {
@@ -157,9 +158,9 @@ public final class StoreLoadSimulation implements Callable<Integer> {
         return low;
     }
 
-    private RowFetch startFetch(Scope scope, long[] ids) {
+    private CompletableFuture<@Nullable Row[]> startFetch(Scope scope, long[] ids) {
         @Nullable Row[] rows = new Row[ids.length];
         Arrays.fill(rows, row);
-        return RowFetch.of(CompletableFuture.completedFuture(rows));
+        return CompletableFuture.completedFuture(rows);
     }
 }

@@ -2,11 +2,11 @@ package io.trimfan.root.engine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.fetch.RequiredGroups;
+import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.metrics.Stage;
@@ -83,10 +83,10 @@ final class ScoringRequest implements FanOut.Listener {
         ValueDemand demand = restartCount > 0 || query.keepsValues()
                 ? ValueDemand.ALWAYS
                 : context.transfers().predictDemand(query.candidateIds().length, startNanos);
-        RowLookup user = context.rowCache()
-                .lookUpRows(Scope.USER, new long[] {query.userId()}, groups, ValueDemand.ALWAYS, startNanos);
-        RowLookup candidates =
-                context.rowCache().lookUpRows(Scope.CANDIDATE, query.candidateIds(), groups, demand, startNanos);
+        RowCache.RequestLookup lookup =
+                context.rowCache().lookUpRequest(query.userId(), query.candidateIds(), groups, demand, startNanos);
+        RowLookup user = lookup.user();
+        RowLookup candidates = lookup.candidates();
         CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
         var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.

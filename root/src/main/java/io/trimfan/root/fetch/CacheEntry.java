@@ -47,8 +47,7 @@ record CacheEntry(@Nullable Row row, long currentNanos, State state) {
                 >= MIN_REFRESH_AGE_NANOS + Math.unsignedMultiplyHigh(id * 0x9E37_79B9_7F4A_7C15L, REFRESH_RANGE_NANOS);
     }
 
-    /** Whether the row has every required group, or was recently known to lack the others. */
-    boolean isSufficient(Scope scope, RequiredGroups groups, long nowNanos) {
-        return (row != null && groups.isSatisfiedBy(scope, row)) || groups.isRecent(currentNanos, nowNanos);
+    boolean hasGroups(Scope scope, RequiredGroups groups) {
+        return row != null && groups.isSatisfiedBy(scope, row);
     }
 }

@@ -6,7 +6,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.transport.Scheduler;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -26,6 +28,7 @@ public final class RowCache implements ChangeListener {
     private static final int REFRESH_CAPACITY = 2048;
 
     private final Scheduler scheduler;
+    private final RowFetcher fetcher;
     private final ScopeCache users;
     private final ScopeCache candidates;
     /** Read before an entry, so that a proof is never applied to an entry whose change it accounts for. */
@@ -39,10 +42,9 @@ public final class RowCache implements ChangeListener {
     public RowCache(RowSource source, long capacityBytes, Scheduler scheduler, MeterRegistry registry) {
         this.scheduler = scheduler;
         long userBytes = capacityBytes / USER_SHARE_DIVISOR;
-        users = new ScopeCache(
-                Scope.USER, source, userBytes, REFRESH_CAPACITY / USER_SHARE_DIVISOR, scheduler, registry);
-        candidates = new ScopeCache(
-                Scope.CANDIDATE, source, capacityBytes - userBytes, REFRESH_CAPACITY, scheduler, registry);
+        fetcher = new RowFetcher(source, scheduler::getNanoTime, registry);
+        users = new ScopeCache(Scope.USER, fetcher, userBytes, REFRESH_CAPACITY / USER_SHARE_DIVISOR, scheduler);
+        candidates = new ScopeCache(Scope.CANDIDATE, fetcher, capacityBytes - userBytes, REFRESH_CAPACITY, scheduler);
         hits = registry.counter("trimfan.root.cache.hits");
         misses = registry.counter("trimfan.root.cache.misses");
         changes = registry.counter("trimfan.root.feed.changes");
@@ -54,9 +56,31 @@ public final class RowCache implements ChangeListener {
 
     /** Takes what the cache has, and starts fetching the rest. Only {@code demand} can admit a row without values. */
     public RowLookup lookUpRows(Scope scope, long[] ids, RequiredGroups groups, ValueDemand demand, long nowNanos) {
-        RowLookup lookup = getCache(scope).lookUpRows(ids, groups, demand, coverage.get(), nowNanos);
+        List<PendingRow> batch = new ArrayList<>();
+        RowLookup lookup = lookUpRows(scope, ids, groups, demand, nowNanos, batch);
+        fetcher.fetchRows(batch);
+        return lookup;
+    }
+
+    private RowLookup lookUpRows(
+            Scope scope, long[] ids, RequiredGroups groups, ValueDemand demand, long nowNanos, List<PendingRow> batch) {
+        RowLookup lookup = getCache(scope).lookUpRows(ids, groups, demand, coverage.get(), nowNanos, batch);
         hits.increment(ids.length - lookup.getMissCount());
         misses.increment(lookup.getMissCount());
+        return lookup;
+    }
+
+    /** The two lookups of a scoring request. */
+    public record RequestLookup(RowLookup user, RowLookup candidates) {}
+
+    /** Like {@link #lookUpRows}, with one store call for the user and the candidates. {@code demand} applies to the latter. */
+    public RequestLookup lookUpRequest(
+            long userId, long[] candidateIds, RequiredGroups groups, ValueDemand demand, long nowNanos) {
+        List<PendingRow> batch = new ArrayList<>();
+        RequestLookup lookup = new RequestLookup(
+                lookUpRows(Scope.USER, new long[] {userId}, groups, ValueDemand.ALWAYS, nowNanos, batch),
+                lookUpRows(Scope.CANDIDATE, candidateIds, groups, demand, nowNanos, batch));
+        fetcher.fetchRows(batch);
         return lookup;
     }
 

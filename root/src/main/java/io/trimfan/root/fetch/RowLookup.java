@@ -2,12 +2,12 @@ package io.trimfan.root.fetch;
 
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.store.backend.StoreFutures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one request and scope, some of which may still be on their way. Not thread-safe. */
@@ -15,14 +15,15 @@ public final class RowLookup {
     private record Miss(int index, PendingRow row, boolean optional) {}
 
     private final long[] ids;
-    private final Predicate<CacheEntry> isSufficient;
+    private final RequiredGroups groups;
+    private final long startNanos;
     private final @Nullable Row[] rows;
     private final List<Miss> misses = new ArrayList<>();
 
-    /** {@code isSufficient} tells whether an entry can stand for the current row. */
-    RowLookup(long[] ids, Predicate<CacheEntry> isSufficient) {
+    RowLookup(long[] ids, RequiredGroups groups, long startNanos) {
+        this.groups = groups;
         this.ids = ids;
-        this.isSufficient = isSufficient;
+        this.startNanos = startNanos;
         rows = new Row[ids.length];
     }
 
@@ -45,33 +46,21 @@ public final class RowLookup {
 
     /** Returns a future that completes once every miss has a row, or has failed. No miss may be added afterwards. */
     public CompletableFuture<?> getCompletion() {
-        CompletableFuture<Boolean> completion = new CompletableFuture<>();
-        Runnable check = () -> {
-            if (misses.stream()
-                    .allMatch(miss -> miss.row.call().rows.isDone() || findSufficientEntry(miss.row) != null)) {
-                completion.complete(true);
-            }
-        };
-        misses.stream().map(miss -> miss.row.call()).distinct().forEach(call -> {
-            var _ = call.rows.whenComplete((_, _) -> check.run());
-            var _ = call.fallbackEntries.thenRun(check);
-        });
-        check.run();
-        return completion;
+        return StoreFutures.combineAll(misses.stream().map(miss -> miss.row.entry));
     }
 
     /** Ends the lookup with the rows that have arrived. The others count as failed. */
     public FetchedRows collectRows() {
         BitSet failedIndexes = new BitSet();
         for (Miss miss : misses) {
-            CompletableFuture<@Nullable Row[]> fetchedRows = miss.row.call().rows;
-            if (fetchedRows.state() == Future.State.SUCCESS) {
-                rows[miss.index] = fetchedRows.resultNow()[miss.row.index()];
-                continue;
-            }
-            CacheEntry entry = findSufficientEntry(miss.row);
-            if (entry != null) {
+            CacheEntry entry = miss.row.entry.getNow(Optional.empty()).orElse(null);
+            if (entry != null && !entry.isExpired(startNanos)) {
                 rows[miss.index] = entry.row();
+                // What a stale replica lacks may have been written since.
+                if (miss.row.startNanos - entry.currentNanos() >= CacheEntry.MAX_ABSENCE_AGE_NANOS
+                        && !entry.hasGroups(miss.row.key.scope(), groups)) {
+                    failedIndexes.set(miss.index);
+                }
             } else if (!miss.optional) {
                 failedIndexes.set(miss.index);
             }

@@ -1,10 +1,47 @@
 package io.trimfan.root.fetch;
 
 import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.core.row.Row;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.FetchPart;
+import io.trimfan.store.RowRead;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The read side of a feature store. */
 public interface RowSource {
     /** Never blocks. */
-    RowFetch startFetch(Scope scope, long[] ids);
+    List<FetchPart<List<RowRead>>> startFetch(List<EntityKey> keys);
+
+    /** Returns the slot whose proofs apply to the entity. */
+    default int getSlot(EntityKey key) {
+        return 0;
+    }
+
+    static RowSource of(FeatureStore store) {
+        return new RowSource() {
+            @Override
+            public List<FetchPart<List<RowRead>>> startFetch(List<EntityKey> keys) {
+                return store.fetchRecentRows(keys);
+            }
+
+            @Override
+            public int getSlot(EntityKey key) {
+                return store.getSlot(key);
+            }
+        };
+    }
+
+    /** Returns a source that asks {@code fetcher} for the current rows of each scope. */
+    static RowSource ofScopes(BiFunction<Scope, long[], CompletableFuture<@Nullable Row[]>> fetcher) {
+        return keys -> FetchPart.startPartsByScope(
+                keys,
+                (scope, ids) -> fetcher.apply(scope, ids)
+                        .thenApply(rows ->
+                                Arrays.stream(rows).map(RowRead::ofCurrent).toList()));
+    }
 }

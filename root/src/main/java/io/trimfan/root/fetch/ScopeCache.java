@@ -1,10 +1,10 @@
 package io.trimfan.root.fetch;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.transport.Scheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -17,36 +17,37 @@ final class ScopeCache {
     private static final int CHANGE_BATCH_SIZE = 1024;
 
     private final Scope scope;
+    private final RowFetcher fetcher;
     private final Scheduler scheduler;
     private final RowTable table;
     private final RowLoader loader;
     private final RefreshQueue refreshQueue;
 
-    ScopeCache(
-            Scope scope,
-            RowSource source,
-            long capacityBytes,
-            int refreshCapacity,
-            Scheduler scheduler,
-            MeterRegistry registry) {
+    ScopeCache(Scope scope, RowFetcher fetcher, long capacityBytes, int refreshCapacity, Scheduler scheduler) {
         this.scope = scope;
+        this.fetcher = fetcher;
         this.scheduler = scheduler;
         table = new RowTable(capacityBytes);
-        loader = new RowLoader(scope, source, table, scheduler::getNanoTime, registry);
+        loader = new RowLoader(scope, table, scheduler::getNanoTime);
         refreshQueue = new RefreshQueue(scheduler, refreshCapacity, this::refreshRows);
     }
 
-    RowLookup lookUpRows(long[] ids, RequiredGroups groups, ValueDemand demand, FeedCoverage coverage, long nowNanos) {
-        RowLookup lookup =
-                new RowLookup(ids, entry -> !entry.isExpired(nowNanos) && entry.isSufficient(scope, groups, nowNanos));
-        RowLoader.Batch batch = loader.createBatch(groups, nowNanos);
+    /** Adds the rows that the caller must fetch to {@code batch}. */
+    RowLookup lookUpRows(
+            long[] ids,
+            RequiredGroups groups,
+            ValueDemand demand,
+            FeedCoverage coverage,
+            long nowNanos,
+            List<PendingRow> batch) {
+        RowLookup lookup = new RowLookup(ids, groups, nowNanos);
         @Nullable CacheEntry[] entries = table.findEntries(ids, coverage, nowNanos);
         Row completeRow = null;
         for (int index = 0; index < ids.length; index++) {
             long id = ids[index];
             CacheEntry entry = entries[index];
             if (entry == null || entry.isExpired(nowNanos) || lacksValues(id, entry, demand)) {
-                lookup.addMiss(index, batch.requestRow(id));
+                lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
                 continue;
             }
             // A row that lacks a group still serves the other partitions if its refetch fails.
@@ -59,16 +60,15 @@ final class ScopeCache {
                 completeRow = row;
             }
             if (!complete && !groups.isRecent(entry.currentNanos(), nowNanos)) {
-                lookup.addMiss(index, batch.requestRow(id));
+                lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
             } else if (entry.isOverdue(nowNanos)) {
-                lookup.addOptionalMiss(index, batch.requestRow(id));
+                lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch));
             } else if (entry.state() == State.CHANGED) {
                 refreshQueue.addUsedRow(id);
             } else if (entry.isNearExpiry(id, nowNanos)) {
-                batch.requestRow(id);
+                loader.requestRow(id, groups, nowNanos, batch);
             }
         }
-        batch.startFetch();
         return lookup;
     }
 
@@ -89,10 +89,10 @@ final class ScopeCache {
 
     private CompletableFuture<?> refreshRows(long[] ids) {
         long nowNanos = scheduler.getNanoTime();
-        RowLoader.Batch batch = loader.createBatch(
-                new RequiredGroups(List.of(), List.of(), nowNanos - CacheEntry.MAX_ABSENCE_AGE_NANOS), nowNanos);
-        Arrays.stream(ids).filter(table::isChanged).forEach(batch::requestRow);
-        return batch.startFetch();
+        RequiredGroups groups = new RequiredGroups(List.of(), List.of(), nowNanos - CacheEntry.MAX_ABSENCE_AGE_NANOS);
+        List<PendingRow> batch = new ArrayList<>();
+        Arrays.stream(ids).filter(table::isChanged).forEach(id -> loader.requestRow(id, groups, nowNanos, batch));
+        return fetcher.fetchRows(batch);
     }
 
     /** The store no longer has the values of a changed row, so a leaf that lacks them could not be given them. */

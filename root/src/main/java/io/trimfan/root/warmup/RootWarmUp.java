@@ -8,7 +8,6 @@ import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.row.Row;
-import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
 import io.trimfan.root.api.ApiWarmUp;
@@ -17,6 +16,9 @@ import io.trimfan.root.engine.LaneRuntime;
 import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.fetch.RowSource;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FetchPart;
+import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
@@ -53,9 +55,9 @@ public final class RootWarmUp {
                             scheduler,
                             ZeroCopyConnector.wrapIfSupported(new NettyConnector(scheduler, null, null), senders)))
                     .toList();
-            RowSource store = (scope, ids) -> RowFetch.of(realStore
-                    .startFetch(scope, ids)
-                    .rows()
+            RowSource store = RowSource.ofScopes((scope, ids) -> StoreFutures.combineAll(
+                            realStore.startFetch(EntityKey.listKeys(scope, ids)).stream()
+                                    .map(FetchPart::result))
                     .<@Nullable Row[]>handle((_, _) -> data.findRows(scope, ids)));
             ScoringEngine engine = new ScoringEngine(
                     new EngineSettings(NAME, Credentials.NONE, CACHE_BYTES, settings.trimming(), rowReuse, 0),

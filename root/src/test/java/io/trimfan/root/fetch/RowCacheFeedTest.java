@@ -8,12 +8,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
-import io.trimfan.core.snapshot.RowFetch;
-import io.trimfan.core.snapshot.RowFetch.FallbackRow;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FetchPart;
+import io.trimfan.store.RowRead;
 import io.trimfan.store.feed.ChangeListener;
-import io.trimfan.store.valkey.ValkeyKeys;
 import io.trimfan.transport.ManualScheduler;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,11 +27,25 @@ import org.junit.jupiter.api.Test;
 class RowCacheFeedTest {
     private static final RequiredGroups NO_GROUPS = new RequiredGroups(List.of(), List.of(), 0);
 
-    private record Fetch(List<Long> ids, RowFetch result) {}
+    private record Fetch(List<Long> ids, CompletableFuture<Row[]> result) {}
 
     private final List<Fetch> fetches = new ArrayList<>();
     private final ManualScheduler scheduler = new ManualScheduler();
-    private final RowCache cache = new RowCache(this::startFetch, 16 << 20, scheduler, new SimpleMeterRegistry());
+    private final RowCache cache = new RowCache(
+            new RowSource() {
+                @Override
+                public List<FetchPart<List<RowRead>>> startFetch(List<EntityKey> keys) {
+                    return RowSource.ofScopes((_, ids) -> addFetch(ids)).startFetch(keys);
+                }
+
+                @Override
+                public int getSlot(EntityKey key) {
+                    return (int) key.id() % 2;
+                }
+            },
+            16 << 20,
+            scheduler,
+            new SimpleMeterRegistry());
 
     @Test
     void rowExpires29SecondsAfterTheLastProof() {
@@ -74,7 +87,7 @@ class RowCacheFeedTest {
     void proofAppliesOnlyToItsSlots() {
         loadRows(1000, 1, 2);
         BitSet slots = new BitSet();
-        slots.set(ValkeyKeys.getSlot(Scope.CANDIDATE, 1));
+        slots.set(1);
         cache.onProof(slots, 0, MILLISECONDS.toNanos(100_000));
 
         lookUpRows(100_000, 1, 2);
@@ -111,7 +124,7 @@ class RowCacheFeedTest {
         lookUpRows(1000, ids);
         Row[] rows = new Row[ids.length];
         Arrays.fill(rows, TestRows.createRow(7, 256 << 10));
-        fetches.removeLast().result.rows().complete(rows);
+        fetches.removeLast().result.complete(rows);
         reportChanges(1100, 2);
 
         var _ = cache.lookUpRows(
@@ -132,7 +145,7 @@ class RowCacheFeedTest {
     @Test
     void absenceLastsUntilTheEntityIsWritten() {
         lookUpRows(1000, 1);
-        fetches.removeLast().result.rows().complete(new Row[1]);
+        fetches.removeLast().result.complete(new Row[1]);
         prove(0, 100_000);
         assertThat(lookUpRows(100_500, 1).getMissCount()).isZero();
 
@@ -142,17 +155,13 @@ class RowCacheFeedTest {
     }
 
     @Test
-    void replicaRowAndSlowFetchAreNotProven() {
-        lookUpRows(1000, 1);
-        RowFetch fetch = fetches.removeLast().result;
-        fetch.fallbackRows().complete(List.of(new FallbackRow<>(0, Row.of(7, List.of()), 1)));
-        fetch.rows().completeExceptionally(new IOException("connection reset"));
+    void slowFetchIsNotProven() {
         lookUpRows(1000, 2);
         scheduler.advanceToMillis(2000);
         completeFetches(7);
         prove(0, 30_000);
 
-        assertThat(lookUpRows(30_000, 1, 2).getMissCount()).isEqualTo(2);
+        assertThat(lookUpRows(30_000, 2).getMissCount()).isOne();
     }
 
     @Test
@@ -243,8 +252,8 @@ class RowCacheFeedTest {
         return slots;
     }
 
-    private RowFetch startFetch(Scope scope, long[] ids) {
-        RowFetch result = new RowFetch(new CompletableFuture<>(), new CompletableFuture<>());
+    private CompletableFuture<Row[]> addFetch(long[] ids) {
+        CompletableFuture<Row[]> result = new CompletableFuture<>();
         fetches.add(new Fetch(Arrays.stream(ids).boxed().toList(), result));
         return result;
     }
@@ -255,9 +264,7 @@ class RowCacheFeedTest {
     }
 
     private static void completeFetch(Fetch fetch, long revision) {
-        fetch.result
-                .rows()
-                .complete(
-                        fetch.ids.stream().map(_ -> Row.of(revision, List.of())).toArray(Row[]::new));
+        fetch.result.complete(
+                fetch.ids.stream().map(_ -> Row.of(revision, List.of())).toArray(Row[]::new));
     }
 }

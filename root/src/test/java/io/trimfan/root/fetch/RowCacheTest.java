@@ -1,30 +1,39 @@
 package io.trimfan.root.fetch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
-import io.trimfan.core.snapshot.RowFetch;
-import io.trimfan.core.snapshot.RowFetch.FallbackRow;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FetchPart;
+import io.trimfan.store.RowRead;
 import io.trimfan.transport.ManualScheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RowCacheTest {
     private static final RequiredGroups NO_GROUPS = new RequiredGroups(List.of(), List.of(), 0);
 
-    private record Fetch(
-            List<Long> ids, CompletableFuture<Row[]> result, CompletableFuture<List<FallbackRow<Row>>> fallbackRows) {}
+    private record Fetch(List<Long> ids, CompletableFuture<Row[]> result) {}
 
+    private Function<Row, RowRead> readFactory = RowRead::ofCurrent;
+    private int shardCount = 1;
     private final List<Fetch> fetches = new ArrayList<>();
     private final RowCache cache =
             new RowCache(this::startFetch, 1 << 20, new ManualScheduler(), new SimpleMeterRegistry());
@@ -43,7 +52,7 @@ class RowCacheTest {
     @Test
     void repeatedIdGetsOneRevisionAlthoughItChangedDuringTheLookup() {
         RowLookup lookup =
-                new RowLookup(LongStream.range(0, 500).map(index -> index % 200).toArray(), _ -> true);
+                new RowLookup(LongStream.range(0, 500).map(index -> index % 200).toArray(), NO_GROUPS, 0);
         for (int index = 0; index < 500; index++) {
             lookup.setCachedRow(index, TestRows.createRow(index + 1, 8));
         }
@@ -126,47 +135,62 @@ class RowCacheTest {
     }
 
     @Test
-    void fallbackRowEndsTheWaitAndExpiresEarlierByItsLag() {
-        long lagNanos = SECONDS.toNanos(20);
+    void laggingRowExpiresEarlierByItsAge() {
+        long ageNanos = SECONDS.toNanos(20);
+        readFactory = row -> new RowRead(row, ageNanos, false, null);
         RowLookup lookup = lookUpRows(0, 1);
-        CompletableFuture<?> completion = lookup.getCompletion();
-        supplyFirstRowAsFallback(7, lagNanos);
+        completeFetches(7);
 
-        assertThat(completion).isDone();
+        assertThat(lookup.getCompletion()).isDone();
         assertThat(lookup.collectRows().getRevision(0)).isEqualTo(7);
-        assertThat(lookUpRows(CacheEntry.MAX_AGE_NANOS - lagNanos - 1, 1).getMissCount())
+        assertThat(lookUpRows(CacheEntry.MAX_AGE_NANOS - ageNanos - 1, 1).getMissCount())
                 .isZero();
-        assertThat(lookUpRows(CacheEntry.MAX_AGE_NANOS - lagNanos, 1).getMissCount())
+        assertThat(lookUpRows(CacheEntry.MAX_AGE_NANOS - ageNanos, 1).getMissCount())
                 .isOne();
     }
 
     @Test
-    void fallbackRowBeyondTheMaximumAgeIsNotUsed() {
+    void laggingRowBeyondTheMaximumAgeIsNotUsed() {
+        readFactory = row -> new RowRead(row, CacheEntry.MAX_AGE_NANOS, false, null);
         RowLookup lookup = lookUpRows(0, 1);
-        supplyFirstRowAsFallback(7, CacheEntry.MAX_AGE_NANOS);
+        completeFetches(7);
 
-        assertThat(lookup.getCompletion()).isNotDone();
         assertThat(lookup.collectRows().rows()).containsOnlyNulls();
-        completeFetches(8);
-        assertThat(lookUpRows(0, 1).collectRows().getRevision(0)).isEqualTo(8);
-    }
-
-    @Test
-    void laggingRowDoesNotConfirmThatItLacksAGroup() {
-        RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), -CacheEntry.MAX_AGE_NANOS);
-        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1}, groups, ValueDemand.ALWAYS, 0);
-        supplyFirstRowAsFallback(7, CacheEntry.MAX_ABSENCE_AGE_NANOS);
-
-        assertThat(lookup.getCompletion()).isNotDone();
         assertThat(lookup.collectRows().failedIndexes().get(0)).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"999, 0", "1000, 2"})
+    void absenceOfAnEntityOrGroupNeedsAProofUnderOneSecond(long ageMillis, int expectedFailureCount) {
+        readFactory = row -> new RowRead(row, MILLISECONDS.toNanos(ageMillis), false, null);
+        RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), 0);
+        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1, 2}, groups, ValueDemand.ALWAYS, 0);
+        fetches.getLast().result.complete(new Row[] {Row.of(7, List.of()), null});
+
+        assertThat(lookup.collectRows().getRevision(0)).isEqualTo(7);
+        assertThat(lookup.collectRows().failedIndexes().cardinality()).isEqualTo(expectedFailureCount);
+    }
+
     @Test
-    void failedFetchKeepsTheRowsOfOtherShards() {
-        RowLookup lookup = lookUpRows(0, 1, 2);
-        fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
+    void stalledOrFailedShardFailsOnlyItsOwnRows() {
+        shardCount = 3;
+        RowLookup lookup = lookUpRows(0, 0, 1, 2, 3);
+        fetches.get(0).result.complete(new Row[] {Row.of(7, List.of()), Row.of(8, List.of())});
+        fetches.get(1).result.completeExceptionally(new IOException("connection reset"));
+
         assertThat(lookup.getCompletion()).isNotDone();
-        supplyFirstRowAsFallback(7, 0);
+        assertThat(lookup.collectRows().failedIndexes().stream()).containsExactly(1, 2);
+        assertThat(lookup.collectRows().getRevision(3)).isEqualTo(8);
+        assertThat(lookUpRows(0, 0, 3).getMissCount()).isZero();
+    }
+
+    @Test
+    void malformedRowFailsAloneAndIsNotCachedAsAbsent() {
+        readFactory = row -> row != null
+                ? RowRead.ofCurrent(row)
+                : new RowRead(null, 0, false, new TrimfanException(Code.DATA_LOSS, "malformed"));
+        RowLookup lookup = lookUpRows(0, 1, 2);
+        fetches.getLast().result.complete(new Row[] {Row.of(7, List.of()), null});
 
         assertThat(lookup.getCompletion()).isDone();
         assertThat(lookup.collectRows().failedIndexes().stream()).containsExactly(1);
@@ -174,12 +198,20 @@ class RowCacheTest {
     }
 
     @Test
-    void fallbackRowThatPredatesWriteIsNotCached() {
+    void proofsDoNotApplyToARowFromBeforeAReportedChange() {
+        readFactory = row -> new RowRead(row, 0, true, null);
         lookUpRows(0, 1);
-        cache.invalidateRows(Scope.CANDIDATE, new long[] {1});
-        supplyFirstRowAsFallback(7, 0);
+        completeFetches(7);
+        cache.onProof(BitSet.valueOf(new long[] {1}), 0, SECONDS.toNanos(2));
 
-        assertThat(lookUpRows(0, 1).getCompletion()).isNotDone();
+        assertThat(lookUpRows(SECONDS.toNanos(2), 1).getMissCount()).isOne();
+    }
+
+    @Test
+    void userAndCandidatesShareOneFetch() {
+        var _ = cache.lookUpRequest(9, new long[] {1, 2}, NO_GROUPS, ValueDemand.ALWAYS, 0);
+
+        assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(9L, 1L, 2L));
     }
 
     @Test
@@ -239,15 +271,13 @@ class RowCacheTest {
         return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, ValueDemand.ALWAYS, nowNanos);
     }
 
-    private RowFetch startFetch(Scope scope, long[] ids) {
-        Fetch fetch =
-                new Fetch(Arrays.stream(ids).boxed().toList(), new CompletableFuture<>(), new CompletableFuture<>());
-        fetches.add(fetch);
-        return new RowFetch(fetch.result, fetch.fallbackRows);
-    }
-
-    private void supplyFirstRowAsFallback(long revision, long lagNanos) {
-        fetches.getLast().fallbackRows.complete(List.of(new FallbackRow<>(0, Row.of(revision, List.of()), lagNanos)));
+    private List<FetchPart<List<RowRead>>> startFetch(List<EntityKey> keys) {
+        return FetchPart.startParts(keys, key -> key.id() % shardCount, Integer.MAX_VALUE, (_, part) -> {
+            Fetch fetch = new Fetch(part.stream().map(EntityKey::id).toList(), new CompletableFuture<>());
+            fetches.add(fetch);
+            return fetch.result.thenApply(
+                    rows -> Arrays.stream(rows).map(readFactory).toList());
+        });
     }
 
     private void completeFetches(long revision) {

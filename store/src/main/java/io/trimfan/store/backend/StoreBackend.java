@@ -4,9 +4,12 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FetchPart;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
+import io.trimfan.store.valkey.ValkeyKeys;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -38,12 +41,26 @@ public interface StoreBackend extends AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded) {}
 
-    /** Starts reading encoded rows. Never blocks. */
-    EncodedFetch startFetch(Scope scope, long[] ids);
+    /** Reads the rows of one scope, for a backend that does not override {@link #fetchRows}. Never blocks. */
+    default EncodedFetch startFetch(Scope scope, long[] ids) {
+        throw new UnsupportedOperationException();
+    }
 
-    /** Reads rows that have every write that was acknowledged before this call. Never blocks. */
-    default CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids) {
-        return startFetch(scope, ids).rows();
+    /**
+     * Starts reading encoded rows. Never blocks.
+     *
+     * @param linearizable whether the rows must have every acknowledged write, and not only those of this process
+     */
+    default List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable) {
+        return FetchPart.startPartsByScope(
+                keys,
+                (scope, ids) ->
+                        startFetch(scope, ids).rows().thenApply(rows -> new EncodedRows(rows, 0, new BitSet(0))));
+    }
+
+    /** Returns the slot whose proofs apply to the entity. */
+    default int getSlot(EntityKey key) {
+        return ValkeyKeys.getSlot(key.scope(), key.id());
     }
 
     default StoreScan openScan() {

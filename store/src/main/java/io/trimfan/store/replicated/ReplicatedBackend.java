@@ -1,21 +1,17 @@
 package io.trimfan.store.replicated;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Lists;
-import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.EntityKey;
+import io.trimfan.store.FetchPart;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
-import io.trimfan.store.backend.StoreBackend.EncodedFetch;
+import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.feed.ChangeFeed;
 import io.trimfan.store.feed.ChangeListener;
@@ -26,14 +22,10 @@ import io.trimfan.store.wire.Request;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The backend of {@code trimfan://} URIs. One event loop runs all its connections, timers and callbacks. */
 public final class ReplicatedBackend implements StoreBackend {
@@ -63,43 +55,17 @@ public final class ReplicatedBackend implements StoreBackend {
     }
 
     @Override
-    public EncodedFetch startFetch(Scope scope, long[] ids) {
-        return startFetch(scope, ids, false);
+    public List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable) {
+        return FetchPart.startParts(
+                keys,
+                this::getSlot,
+                Request.MAX_KEY_COUNT,
+                (shard, part) -> shards.get(shard).fetchRows(part, linearizable));
     }
 
     @Override
-    public CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids) {
-        return startFetch(scope, ids, true).rows();
-    }
-
-    private EncodedFetch startFetch(Scope scope, long[] ids, boolean linearizable) {
-        List<EntityKey> keys = EntityKey.listKeys(scope, ids);
-        byte[] @Nullable [] rows = new byte[ids.length][];
-        List<RowFetch.FallbackRow<byte[]>> staleRows = Collections.synchronizedList(new ArrayList<>());
-        CompletableFuture<Void> fetch = StoreFutures.combineAll(IntStream.range(0, ids.length)
-                .boxed()
-                .collect(Collectors.groupingBy(index -> keys.get(index).computeShard(shards.size())))
-                .entrySet()
-                .stream()
-                .flatMap(entry -> Lists.partition(entry.getValue(), Request.MAX_KEY_COUNT).stream()
-                        .map(indexes -> shards.get(entry.getKey())
-                                .fetchRows(indexes.stream().map(keys::get).toList(), linearizable)
-                                .thenAccept(reply -> {
-                                    boolean stale = reply.ageNanos() >= SECONDS.toNanos(1);
-                                    for (int position = 0; position < indexes.size(); position++) {
-                                        rows[indexes.get(position)] = reply.rows()[position];
-                                        staleRows.add(new RowFetch.FallbackRow<>(
-                                                indexes.get(position), reply.rows()[position], reply.ageNanos()));
-                                    }
-                                    if (stale) {
-                                        throw new TrimfanException(
-                                                Code.UNAVAILABLE,
-                                                "feature store shard %d has no leader",
-                                                entry.getKey());
-                                    }
-                                }))));
-        return new EncodedFetch(
-                fetch.thenApply(_ -> rows), fetch.handle((_, failure) -> failure == null ? List.of() : staleRows));
+    public int getSlot(EntityKey key) {
+        return key.computeShard(shards.size());
     }
 
     /** Takes the first shard's answer that has the layout, so that a stalled shard does not delay the rows of the others. */
@@ -143,29 +109,14 @@ public final class ReplicatedBackend implements StoreBackend {
 
     @Override
     public FeedThread startFeed(ChangeListener listener) {
-        // Hash slots span shards, so a proof is the intersection of those of all shards.
-        BitSet allSlots = new BitSet();
-        allSlots.set(0, ChangeListener.SLOT_COUNT);
-        Map<ShardClient, Long> fromNanos = new HashMap<>();
-        Map<ShardClient, Long> toNanos = new HashMap<>();
         for (ShardClient shard : shards) {
+            BitSet slots = new BitSet();
+            IntStream.range(0, ChangeListener.SLOT_COUNT)
+                    .filter(slot -> slot % shards.size() == shard.getShard())
+                    .forEach(slots::set);
             connector
                     .getScheduler()
-                    .execute(new ShardFeed(
-                            shard,
-                            listener,
-                            (from, to) -> {
-                                fromNanos.put(shard, from);
-                                toNanos.put(shard, to);
-                                if (toNanos.size() == shards.size()
-                                        && Collections.max(fromNanos.values()) <= Collections.min(toNanos.values())) {
-                                    listener.onProof(
-                                            allSlots,
-                                            Collections.max(fromNanos.values()),
-                                            Collections.min(toNanos.values()));
-                                }
-                            },
-                            connector.getScheduler())::pollChanges);
+                    .execute(new ShardFeed(shard, slots, listener, connector.getScheduler())::pollChanges);
         }
         return new FeedThread(_ -> new ChangeFeed() {
             @Override

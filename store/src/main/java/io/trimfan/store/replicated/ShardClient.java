@@ -43,8 +43,7 @@ final class ShardClient {
     }
 
     CompletableFuture<StoreBackend.EncodedRows> fetchRows(List<EntityKey> keys, boolean linearizable) {
-        return submitRead(new Request.Fetch(
-                        Math.max(ownWrites.getMaxIndex(keys), reportedChanges.getMaxIndex(keys)), linearizable, keys))
+        return submitRead(new Request.Fetch(ownWrites.getMaxIndex(keys), linearizable, keys))
                 .thenApply(reply -> new StoreBackend.EncodedRows(
                         reply.rows(),
                         linearizable ? 0 : reply.ageNanos(),

@@ -12,9 +12,14 @@ import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
+import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.fetch.ValueDemand;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FetchPart;
+import io.trimfan.store.RowRead;
 import io.trimfan.store.feed.ChangeFeed;
 import io.trimfan.store.feed.ShardedFeed;
+import io.trimfan.store.valkey.ValkeyKeys;
 import io.trimfan.systemtest.simulation.SimulatedShards.Shard;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -130,11 +135,19 @@ class ChangeFeedSimulationTest {
             root = new SimulatedProcess("root", events, random);
             var rowSource = store.createRowSource(root);
             cache = new RowCache(
-                    (scope, ids) -> {
-                        unchangedRowReadCount += LongStream.of(ids)
-                                .filter(id -> id >= ENTITY_COUNT - UNCHANGED_ROW_COUNT)
-                                .count();
-                        return rowSource.startFetch(scope, ids);
+                    new RowSource() {
+                        @Override
+                        public List<FetchPart<List<RowRead>>> startFetch(List<EntityKey> keys) {
+                            unchangedRowReadCount += keys.stream()
+                                    .filter(key -> key.id() >= ENTITY_COUNT - UNCHANGED_ROW_COUNT)
+                                    .count();
+                            return rowSource.startFetch(keys);
+                        }
+
+                        @Override
+                        public int getSlot(EntityKey key) {
+                            return ValkeyKeys.getSlot(key.scope(), key.id());
+                        }
                     },
                     4 << 20,
                     root,

@@ -5,10 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.net.HostAndPort;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.Row;
-import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedSource;
+import io.trimfan.store.feed.FeedSource.Sink;
+import io.trimfan.store.feed.FeedSource.Subscription;
 import io.trimfan.store.valkey.ValkeyKeys;
 import io.trimfan.systemtest.simulation.SimulatedStoreServer.Change;
 import java.util.ArrayList;
@@ -97,7 +98,7 @@ final class SimulatedShards {
 
     /** A fetch reads its rows some time after its start, and they arrive some time later. */
     RowSource createRowSource(SimulatedProcess root) {
-        return (_, ids) -> {
+        return RowSource.ofScopes((_, ids) -> {
             readRowCount += ids.length;
             CompletableFuture<Row[]> result = new CompletableFuture<>();
             events.scheduleAfterMillis(random.nextInt(10), () -> {
@@ -108,8 +109,8 @@ final class SimulatedShards {
                 long arrivalNanos = events.getNanoTime() + MILLISECONDS.toNanos(random.nextInt(30));
                 root.runAt(Math.max(arrivalNanos, root.getReconnectNanos()), () -> result.complete(rows));
             });
-            return RowFetch.of(result);
-        };
+            return result;
+        });
     }
 
     FeedSource createFeedSource(SimulatedProcess root) {

@@ -6,9 +6,11 @@ import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
-import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.root.fetch.RowSource;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FetchPart;
+import io.trimfan.store.RowRead;
 import io.trimfan.store.feed.ChangeListener;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -132,8 +134,8 @@ final class SimulatedStore implements RowSource {
     }
 
     @Override
-    public RowFetch startFetch(Scope scope, long[] ids) {
-        return RowFetch.of(fetchRows(scope, ids));
+    public List<FetchPart<List<RowRead>>> startFetch(List<EntityKey> keys) {
+        return RowSource.ofScopes(this::fetchRows).startFetch(keys);
     }
 
     private CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {

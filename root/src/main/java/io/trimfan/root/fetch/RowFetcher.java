@@ -1,0 +1,79 @@
+package io.trimfan.root.fetch;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.root.fetch.CacheEntry.State;
+import io.trimfan.store.RowRead;
+import io.trimfan.store.backend.StoreFutures;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads pending rows of any scopes in one store call, and delivers each part of the answer as it arrives. Thread-safe. */
+final class RowFetcher {
+    private static final Logger logger = LoggerFactory.getLogger(RowFetcher.class);
+
+    private final RowSource source;
+    private final LongSupplier clock;
+    private final Counter fetchedRows;
+    private final Counter fetchFailures;
+    private final RateLimiter warnings = RateLimiter.create(0.2);
+
+    RowFetcher(RowSource source, LongSupplier clock, MeterRegistry registry) {
+        this.source = source;
+        this.clock = clock;
+        fetchedRows = registry.counter("trimfan.root.fetch.rows");
+        fetchFailures = registry.counter("trimfan.root.fetch.failures");
+    }
+
+    /** Returns a future that completes when the store has answered or failed for every row. */
+    @CanIgnoreReturnValue
+    CompletableFuture<?> fetchRows(List<PendingRow> rows) {
+        fetchedRows.increment(rows.size());
+        return StoreFutures.combineAll(source
+                .startFetch(rows.stream().map(row -> row.key).toList())
+                .stream()
+                .map(part -> part.result()
+                        .whenComplete((reads, failure) -> completeRows(
+                                part.indexes().stream().map(rows::get).toList(), reads, failure))));
+    }
+
+    private void completeRows(List<PendingRow> rows, List<RowRead> reads, @Nullable Throwable failure) {
+        if (failure != null) {
+            recordFailure(failure);
+        }
+        long nowNanos = clock.getAsLong();
+        // Waiting requests resume first, which keeps the insertions off their critical path.
+        for (int index = 0; index < rows.size(); index++) {
+            PendingRow row = rows.get(index);
+            row.entry.complete(
+                    failure == null ? createEntry(reads.get(index), row.startNanos, nowNanos) : Optional.empty());
+        }
+        rows.forEach(row -> row.loader.insertRow(row, source.getSlot(row.key)));
+    }
+
+    /** A row from a replica that lags counts as fetched that much earlier, so the same bounds on age apply. */
+    private Optional<CacheEntry> createEntry(RowRead read, long startNanos, long nowNanos) {
+        if (read.failure() != null) {
+            recordFailure(read.failure());
+            return Optional.empty();
+        }
+        State state = nowNanos - startNanos < RowLoader.MAX_TRACKED_FETCH_NANOS ? State.TRACKED : State.EXPIRING;
+        return Optional.of(
+                new CacheEntry(read.row(), startNanos - read.ageNanos(), read.superseded() ? State.CHANGED : state));
+    }
+
+    private void recordFailure(Throwable failure) {
+        fetchFailures.increment();
+        if (warnings.tryAcquire()) {
+            logger.warn(
+                    "A fetch failed: {}", StoreFutures.translateFailure(failure).getMessage());
+        }
+    }
+}

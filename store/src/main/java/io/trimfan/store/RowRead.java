@@ -1,0 +1,23 @@
+package io.trimfan.store;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.row.Row;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store's answer for one entity.
+ *
+ * @param row null if there is no such entity, or with a {@code failure}
+ * @param ageNanos the answer may lack the writes of other processes from this long before the start of the fetch
+ * @param superseded whether the answer may lack a change that the change feed has already reported
+ * @param failure why the stored row cannot be decoded
+ */
+public record RowRead(
+        @Nullable Row row,
+        long ageNanos,
+        boolean superseded,
+        @Nullable TrimfanException failure) {
+    public static RowRead ofCurrent(@Nullable Row row) {
+        return new RowRead(row, 0, false, null);
+    }
+}
