@@ -67,9 +67,4 @@ public final class RowLookup {
         }
         return new FetchedRows(ids, rows, failedIndexes).unifyDuplicates();
     }
-
-    private @Nullable CacheEntry findSufficientEntry(PendingRow row) {
-        CacheEntry entry = row.findFallbackEntry();
-        return entry != null && isSufficient.test(entry) ? entry : null;
-    }
 }
