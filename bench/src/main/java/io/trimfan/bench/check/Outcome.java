@@ -1,6 +1,7 @@
 package io.trimfan.bench.check;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import io.trimfan.bench.history.Trial;
 
 /**
  * The verdict on one request.
@@ -17,6 +18,11 @@ public record Outcome(
         Kind kind,
         long requiredBytes,
         long unionBytes) {
+    /** Whether the request was still in progress when the measurement of the nodes' counters began, or came later. */
+    public boolean overlapsMeasurement() {
+        return scheduledAt + latencyMillis / 1000 >= -Trial.MEASUREMENT_LEAD_SECONDS;
+    }
+
     /** Every kind but {@code COMPLETE} counts as incomplete. */
     public enum Kind {
         /** Inside the deadline, with a correct score from every partition for every candidate that exists. */
