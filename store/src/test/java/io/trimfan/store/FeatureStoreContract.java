@@ -5,8 +5,10 @@ import static io.trimfan.core.catalog.Scope.USER;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Feature;
@@ -17,19 +19,27 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.node.Credentials;
+import io.trimfan.store.change.ChangeOutcome;
+import io.trimfan.store.transfer.EntityCounts;
+import io.trimfan.store.transfer.StoreTransfer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The behavior that every backend must have. */
 public abstract class FeatureStoreContract {
@@ -134,6 +144,125 @@ public abstract class FeatureStoreContract {
                     assertThat(rows[index].getRevision()).isEqualTo(awaitResult(expectedRevisions.get(ids[index]))[0]);
                 }
             }
+        }
+    }
+
+    private static EntityWrite createEvent(
+            long id, long eventTimeMillis, Map<String, Long> ttlSeconds, PackedGroup... groups) {
+        return new EntityWrite(id, List.of(groups), eventTimeMillis, ttlSeconds);
+    }
+
+    @CanIgnoreReturnValue
+    private List<ChangeOutcome> applyEvents(EntityEvent... events) {
+        return awaitResult(store.submitRows(CANDIDATE, List.of(events)).outcomes());
+    }
+
+    private static Map<Long, String> scanEntities(FeatureStore source) {
+        Map<Long, String> entities = new HashMap<>();
+        try (StoreScan scan = source.openScan()) {
+            for (var page = scan.readEntities(); !page.isEmpty(); page = scan.readEntities()) {
+                page.forEach(entity -> entities.put(
+                        entity.id(), HexFormat.of().formatHex(entity.content().encode())));
+            }
+        }
+        return entities;
+    }
+
+    @Test
+    void concurrentUpdatesOfDifferentFeaturesAllSurvive() {
+        Feature likes = Feature.of("likes", CANDIDATE, ValueType.INT32).asNullable();
+        Feature title = Feature.of("title", CANDIDATE, ValueType.STRING).asNullable();
+        GroupLayout layout = GroupLayout.of(new FeatureGroup(CANDIDATE, likes.group(), List.of(likes, title)));
+        Map<String, FeatureValue> expected =
+                Map.of("likes", FeatureValue.ofLongs(likes, 9000), "title", FeatureValue.ofString(title, "é"));
+        long[] ids = LongStream.range(0, 2000).toArray();
+        awaitResult(store.writeRows(CANDIDATE, createWrites(0, ids.length, PackedGroup.of(layout, Map.of()))));
+        Function<String, List<EntityUpdate>> updateFactory = name -> LongStream.rangeClosed(0, ids.length)
+                .mapToObj(id -> new EntityUpdate(
+                        id, Map.of(layout, Map.of(name, expected.get(name))), EntityEvent.NO_EVENT_TIME))
+                .toList();
+
+        try (FeatureStore otherStore = FeatureStore.open(uri)) {
+            awaitResult(otherStore.deleteEntities(CANDIDATE, new long[0]));
+            for (PendingWrite update : List.of(
+                    store.submitRows(CANDIDATE, updateFactory.apply("likes")),
+                    otherStore.submitRows(CANDIDATE, updateFactory.apply("title")))) {
+                assertThat(awaitResult(update.outcomes()).getLast()).isEqualTo(ChangeOutcome.NOTHING_TO_UPDATE);
+            }
+        }
+
+        assertThat(awaitResult(store.fetchRows(CANDIDATE, ids)))
+                .allMatch(row -> row.toValues().equals(expected));
+        assertThat(fetchRow(ids.length)).isNull();
+    }
+
+    @Test
+    void lateEventsAreSkippedAndWritesWithoutATimeAreNot() {
+        long nowMillis = System.currentTimeMillis();
+        applyEvents(createEvent(1, nowMillis, Map.of(), createGroup("tags", 1)), new EntityDeletion(2, nowMillis));
+
+        assertThat(applyEvents(
+                        createEvent(1, nowMillis - 1, Map.of(), createGroup("tags", 2)),
+                        new EntityDeletion(1, nowMillis - 1),
+                        createEvent(2, nowMillis - 1, Map.of(), createGroup("tags", 2)),
+                        createEvent(3, nowMillis - Duration.ofDays(8).toMillis(), Map.of(), createGroup("tags", 2)),
+                        new EntityWrite(2, List.of(createGroup("tags", 3)))))
+                .containsExactly(
+                        ChangeOutcome.STALE_EVENT,
+                        ChangeOutcome.STALE_EVENT,
+                        ChangeOutcome.DELETED,
+                        ChangeOutcome.EVENT_TOO_OLD,
+                        ChangeOutcome.APPLIED_TO_ABSENT);
+        assertThat(fetchRow(1).copyGroups()).containsExactly(createGroup("tags", 1));
+        assertThat(fetchRow(2).copyGroups()).containsExactly(createGroup("tags", 3));
+    }
+
+    @Test
+    void expiredGroupsAreRemovedAndLeaveNothingStored() {
+        long noTime = EntityEvent.NO_EVENT_TIME;
+        PackedGroup expiring = createGroup("expiring", 1);
+        Map<String, Long> ttlSeconds = Map.of("expiring", 1L);
+        long[] revisions = awaitResult(store.writeRows(
+                CANDIDATE,
+                List.of(
+                        createEvent(1, noTime, ttlSeconds, expiring, createGroup("kept")),
+                        createEvent(2, noTime, ttlSeconds, expiring),
+                        createEvent(2, noTime, Map.of(), expiring),
+                        createEvent(3, noTime, ttlSeconds, expiring))));
+
+        await().atMost(Duration.ofSeconds(60)).until(() -> fetchRow(3) == null);
+
+        assertThat(fetchRow(1).copyGroups()).containsExactly(createGroup("kept"));
+        assertThat(fetchRow(1).getRevision()).isPositive().isNotEqualTo(revisions[0]);
+        assertThat(fetchRow(2).getRevision()).isEqualTo(revisions[2]);
+        assertThat(scanEntities(store)).containsOnlyKeys(1L, 2L);
+    }
+
+    @Test
+    void copyAndBackupKeepRevisionsEventTimesTombstonesAndExpiry(@TempDir Path transferDirectory) {
+        String sourceUri = "sqlite:" + transferDirectory.resolve("source");
+        String restoredUri = "sqlite:" + transferDirectory.resolve("restored");
+        Path backup = transferDirectory.resolve("backup");
+        long nowMillis = System.currentTimeMillis();
+        try (FeatureStore source = FeatureStore.open(sourceUri);
+                FeatureStore restored = FeatureStore.open(restoredUri)) {
+            var _ = source.writeRows(
+                    USER, createWrites(-1, 1, packValues(Feature.of("age", USER, ValueType.INT32), 30)));
+            var _ = source.writeRows(CANDIDATE, createWrites(0, 3000, createGroup("tags", new long[100])));
+            awaitResult(source.submitRows(
+                            CANDIDATE,
+                            List.of(
+                                    createEvent(1, nowMillis, Map.of("stats", 3600L), createGroup("stats", 1)),
+                                    new EntityDeletion(2, nowMillis)))
+                    .outcomes());
+
+            assertThat(List.of(
+                            StoreTransfer.copyStores(List.of(sourceUri), uri, Credentials.NONE),
+                            StoreTransfer.createBackup(uri, backup, Credentials.NONE),
+                            StoreTransfer.restoreBackup(backup, restoredUri, Credentials.NONE)))
+                    .containsOnly(new EntityCounts(1, 2999, 1));
+
+            assertThat(scanEntities(restored)).isEqualTo(scanEntities(source));
         }
     }
 

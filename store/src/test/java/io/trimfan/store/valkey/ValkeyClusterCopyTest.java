@@ -1,0 +1,91 @@
+package io.trimfan.store.valkey;
+
+import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.store.FeatureStoreContract.createGroup;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lettuce.core.cluster.RedisClusterClient;
+import io.lettuce.core.codec.ByteArrayCodec;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.row.RowFormat;
+import io.trimfan.node.Credentials;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.StoreUri;
+import io.trimfan.store.transfer.EntityCounts;
+import io.trimfan.store.transfer.StoreTransfer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ValkeyClusterCopyTest {
+    private static final PackedGroup GROUP = createGroup("tags", 5);
+    private static final int ROW_COUNT = 300;
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    ValkeyCluster cluster;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new ValkeyCluster(directory);
+        cluster.waitUntilReady();
+    }
+
+    @Test
+    void clusterIsRefusedAndCanBeCopied() {
+        long[] ids = LongStream.range(0, ROW_COUNT).toArray();
+        try (ValkeyConnector connector = new ValkeyConnector((StoreUri.Valkey) StoreUri.parse(getSourceUri()));
+                RedisClusterClient client = connector.createClusterClient()) {
+            var commands = client.connect(ByteArrayCodec.INSTANCE).sync();
+            commands.hset(
+                    ValkeyKeys.encodeText("trimfan:layouts:v1:{379}"),
+                    ValkeyKeys.encodeLayoutField(GROUP.layout().getId()),
+                    GROUP.layout().toJson());
+            for (long id : ids) {
+                commands.set(ValkeyKeys.encodeRowKey(CANDIDATE, id), RowFormat.encode(id, List.of(GROUP)));
+            }
+        }
+        assertThatThrownBy(() -> FeatureStore.open(getSourceUri()))
+                .hasMessageContainingAll("is a Cluster", "trimfan features copy");
+
+        assertThat(copyCluster()).isEqualTo(new EntityCounts(0, ROW_COUNT, 0));
+
+        try (FeatureStore target = FeatureStore.open(getTargetUri())) {
+            Row[] rows = awaitResult(target.fetchRows(CANDIDATE, ids));
+            assertThat(Arrays.stream(rows).mapToLong(Row::getRevision).toArray())
+                    .isEqualTo(ids);
+            assertThat(rows).allMatch(row -> row.copyGroups().equals(List.of(GROUP)));
+        }
+    }
+
+    @Test
+    void clusterWithAMovingSlotIsNotCopied() throws IOException {
+        String targetId = cluster.getPrimaries().getLast().runCommand("CLUSTER MYID");
+        cluster.getPrimaries().getFirst().runOkCommand("CLUSTER SETSLOT 1 MIGRATING " + targetId);
+
+        assertThatThrownBy(this::copyCluster).hasMessageContaining("slots that are moving");
+    }
+
+    private EntityCounts copyCluster() {
+        return StoreTransfer.copyStores(List.of(getSourceUri()), getTargetUri(), Credentials.NONE);
+    }
+
+    private String getSourceUri() {
+        return cluster.getPrimaries().getFirst().getUri();
+    }
+
+    private String getTargetUri() {
+        return "sqlite:" + directory.resolve("target");
+    }
+}
