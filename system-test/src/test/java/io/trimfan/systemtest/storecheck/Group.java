@@ -16,14 +16,17 @@ import java.util.stream.Stream;
  * adds them up, so a score identifies the write that it came from.
  */
 enum Group {
-    CONTENT("candidate", "p0"),
-    ENGAGEMENT("candidate", "p1"),
-    PROFILE("user", "p2");
+    CONTENT("candidate", "check0"),
+    ENGAGEMENT("candidate", "check1"),
+    PROFILE("user", "check2");
 
     /** Keeps every partial sum below 2^24, where float32 arithmetic on integers is exact. */
     static final int MAX_STAMP = 16_000_000;
 
     static final List<Group> CANDIDATE_GROUPS = List.of(CONTENT, ENGAGEMENT);
+
+    static final List<String> PARTITIONS =
+            Stream.of(values()).map(Group::getPartition).toList();
 
     private static final int DIMENSION = 16;
 
@@ -59,7 +62,7 @@ enum Group {
 
     /** Returns the name of the group, of its feature and of its model. */
     String getName() {
-        return name().toLowerCase(Locale.ROOT);
+        return "check_" + name().toLowerCase(Locale.ROOT);
     }
 
     String getPartition() {
