@@ -15,9 +15,7 @@ import java.util.Map;
 final class TestRows {
     private static final GroupLayout LAYOUT = createLayout("a");
 
-    static final PackedGroup GROUP = PackedGroup.of(LAYOUT, Map.of(FEATURE.name(), FeatureValue.ofLongs(FEATURE, new long[128])));
-
-private TestRows() {}
+    private TestRows() {}
 
     /** Returns a group of one list feature, both called {@code name}. */
     static GroupLayout createLayout(String name) {
