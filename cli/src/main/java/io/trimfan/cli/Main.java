@@ -15,6 +15,7 @@ import io.trimfan.cli.rollout.RolloutCommand;
 import io.trimfan.cli.store.StoreCommand;
 import io.trimfan.cli.topology.PartitionCommand;
 import io.trimfan.cli.topology.StatusCommand;
+import java.security.Security;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -69,6 +70,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // A restarted pod has a new address. The JVM would use the old one for 30 s, and a failed lookup for 10 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         if (arguments.length > 0 && NODE_COMMANDS.contains(arguments[0])) {
             LoggingConfigurator.selectNodeLevels();
         }
