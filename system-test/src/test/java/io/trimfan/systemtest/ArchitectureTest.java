@@ -1,11 +1,11 @@
 package io.trimfan.systemtest;
 
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -55,7 +55,8 @@ class ArchitectureTest {
     @Test
     void clientApiHasNoPackageCycle() {
         slices().matching("io.trimfan.root.(**)")
-                .that(describe("are in the client API", slice -> slice.getNamePart(1).startsWith("api")))
+                .that(describe(
+                        "are in the client API", slice -> slice.getNamePart(1).startsWith("api")))
                 .should()
                 .beFreeOfCycles()
                 .check(CLASSES);

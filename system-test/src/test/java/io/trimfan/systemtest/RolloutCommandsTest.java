@@ -156,6 +156,21 @@ class RolloutCommandsTest {
     }
 
     @Test
+    void newInlineFeatureCausesWarningUntilACallerSendsIt() {
+        cluster.runCommand("catalog", "apply", cluster.writeFile("hour.json", """
+                {"features":[{"name":"hour","scope":"context","type":"int8"}]}"""));
+        publishVersion("hour", "hour");
+        Object[] command = {"rollout", "start", "click", "--version=hour", "--percent=50", "--dry-run", "--json"};
+        assertThat(cluster.runCommand(command).parseJson().get("warnings").toString())
+                .contains("no request has supplied [hour]");
+
+        await().atMost(TestCluster.TIMEOUT)
+                .untilAsserted(() -> SampleData.assertScores(
+                        cluster.scoreJson(SampleData.REQUEST.replace("}", ",\"features\":{\"hour\":3}}"))));
+        assertThat(cluster.runCommand(command).parseJson().get("warnings")).isEmpty();
+    }
+
+    @Test
     void timeoutNamesPausedLeafAndChangeIsSaved() {
         cluster.getProcesses().pauseNode("p0-1");
         Cli.Result result = cluster.tryCommand("model", "deploy", "click", "--version=2", "--timeout=500ms");

@@ -1,5 +1,8 @@
 package io.trimfan.cli.rollout;
 
+import static java.util.stream.Collectors.toCollection;
+
+import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelVersion;
@@ -10,6 +13,8 @@ import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
 import io.trimfan.registry.admin.VersionCheck;
+import io.trimfan.root.scoring.RecentInlineFeatures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -49,7 +54,8 @@ public final class PreflightOptions {
         BackfillCheck backfill = new BackfillCheck(new CatalogAdmin(client).getCatalog(), stable, proposed);
         boolean needsSample = dryRun || !(force || backfill.listNewGroups().isEmpty());
         StoreSample sample = needsSample ? StoreSample.readSample(cluster.featureStore()) : new StoreSample(Map.of());
-        List<String> warnings = force ? List.of() : backfill.checkCoverage(sample);
+        List<String> warnings = new ArrayList<>(force ? List.of() : backfill.checkCoverage(sample));
+        warnings.addAll(checkInlineFeatures(cluster, client, stable, proposed));
         return dryRun
                 ? new DeploymentChange(preview, false, SignatureDiff.of(stable, proposed, sample), warnings)
                 : new DeploymentChange(
@@ -57,6 +63,34 @@ public final class PreflightOptions {
                         true,
                         SignatureDiff.of(stable, proposed, null),
                         warnings);
+    }
+
+    /** Returns a warning if only the proposed version reads a context or pair feature, and no caller sends it. */
+    private static List<String> checkInlineFeatures(
+            ClusterFile cluster, RegistryClient client, Signature stable, Signature proposed) {
+        List<String> unsentNames = proposed.getFeatures().stream()
+                .filter(feature -> !feature.scope().isStored() && stable.indexOf(feature.name()) < 0)
+                .map(Feature::name)
+                .collect(toCollection(ArrayList::new));
+        TopologyAdmin topology = new TopologyAdmin(client);
+        // A cluster that serves no model has no callers yet.
+        if (unsentNames.isEmpty() || topology.getTopology().modelByPartition().isEmpty()) {
+            return List.of();
+        }
+        RootResponses<RecentInlineFeatures.Names> roots = RootResponses.fetchDocuments(
+                topology.listRoots(),
+                cluster.loadCredentials(),
+                "/v1/inline-features",
+                RecentInlineFeatures.Names.class);
+        roots.documents().forEach(names -> unsentNames.removeAll(names.features()));
+        if (unsentNames.isEmpty()) {
+            return List.of();
+        }
+        List<String> warnings = new ArrayList<>(roots.errors());
+        warnings.add(
+                "no request has supplied %.1000s in the last %d minutes; the version scores no candidate of a request without them"
+                        .formatted(unsentNames, RecentInlineFeatures.WINDOW.toMinutes()));
+        return warnings;
     }
 
     private static Signature readStableSignature(RegistryClient client, String model) {

@@ -8,6 +8,7 @@ import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.Convergence;
 import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
+import io.trimfan.root.scoring.RootStatus;
 import io.trimfan.root.scoring.RootStatus.Quantiles;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,12 +41,14 @@ final class StatusCommand implements Runnable {
         try (RegistryClient client = cluster.connectRegistry()) {
             Convergence convergence = new RolloutAdmin(client).getConvergence(model);
             DeploymentSummary summary = DeploymentSummary.of(convergence.deployment(), convergence.leaves());
-            RootStatuses roots = RootStatuses.fetchStatuses(
+            RootResponses<RootStatus> roots = RootResponses.fetchDocuments(
                     new TopologyAdmin(client).listRoots(),
-                    cluster.readClusterFile().loadCredentials());
+                    cluster.readClusterFile().loadCredentials(),
+                    "/v1/status",
+                    RootStatus.class);
             List<VersionTraffic> traffic = Stream.concat(
                             Stream.of(summary.stableVersion()), Stream.ofNullable(summary.canaryVersion()))
-                    .map(version -> VersionTraffic.of(new ModelVersion(model, version), roots.statuses()))
+                    .map(version -> VersionTraffic.of(new ModelVersion(model, version), roots.documents()))
                     .toList();
             Result result = new Result(
                     summary,

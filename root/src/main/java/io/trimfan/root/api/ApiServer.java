@@ -48,9 +48,10 @@ public final class ApiServer implements AutoCloseable {
             @Nullable TraceExporter traces) {
         credentials.checkBindAddress(address.getHost());
         Authorizer authorizer = new Authorizer(credentials);
+        ScoreHandler scoreHandler = new ScoreHandler(service, service::isReady, registry, traces);
         FeatureWriteHandler writeHandler = new FeatureWriteHandler(service, store);
         List<ApiMethod> methods = List.of(
-                createScoreMethod(new ScoreHandler(service, service::isReady, registry, traces)),
+                createScoreMethod(scoreHandler),
                 new ApiMethod(
                         FeaturesGrpc.getWriteFeaturesMethod(),
                         "/v1/features/write",
@@ -63,8 +64,12 @@ public final class ApiServer implements AutoCloseable {
                         (_, codec) -> writeHandler.admitDelete(codec)));
         StatusGauges.registerGauges(service, registry);
         AtomicBoolean draining = new AtomicBoolean();
-        OperatorRoutes operatorRoutes =
-                new OperatorRoutes(service, () -> !draining.get() && service.isReady(), authorizer, registry);
+        OperatorRoutes operatorRoutes = new OperatorRoutes(
+                service,
+                () -> !draining.get() && service.isReady(),
+                authorizer,
+                registry,
+                scoreHandler.getInlineFeatures());
         ClientPort port = new ClientPort(address, credentials.getTls(), (builder, eventLoops) -> {
             addMethodRoutes(builder, methods, authorizer, registry);
             operatorRoutes.addHttpRoutes(builder);

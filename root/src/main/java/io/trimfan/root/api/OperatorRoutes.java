@@ -2,7 +2,6 @@ package io.trimfan.root.api;
 
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -27,6 +26,7 @@ import io.trimfan.root.api.call.ApiError;
 import io.trimfan.root.api.http.Authorizer;
 import io.trimfan.root.api.http.UnsentResponses;
 import io.trimfan.root.api.json.JsonCodec;
+import io.trimfan.root.scoring.RecentInlineFeatures;
 import io.trimfan.root.scoring.ScoringService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +35,11 @@ import java.util.function.Supplier;
 
 /** The read-only endpoints for operators and their tools: health, metrics, status, and gRPC reflection. */
 record OperatorRoutes(
-        ScoringService service, BooleanSupplier readiness, Authorizer authorizer, PrometheusMeterRegistry registry) {
+        ScoringService service,
+        BooleanSupplier readiness,
+        Authorizer authorizer,
+        PrometheusMeterRegistry registry,
+        RecentInlineFeatures inlineFeatures) {
     private static final long HEALTH_POLL_MILLIS = 50;
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
@@ -51,18 +55,21 @@ record OperatorRoutes(
                 .get("/metrics")
                 .build((context, _) -> renderResponse(
                         context, MediaType.parse(Metrics.CONTENT_TYPE), () -> HttpData.ofUtf8(registry.scrape())));
-        builder.route().get("/v1/status").build(this::serveStatus);
+        addJsonRoute(builder, "/v1/status", service::getStatus);
+        addJsonRoute(builder, "/v1/inline-features", () -> inlineFeatures.listNames(System.nanoTime()));
         addPageAsset(builder, "/", "status.html", MediaType.HTML_UTF_8);
         addPageAsset(builder, "/status.css", "status.css", MediaType.CSS_UTF_8);
         addPageAsset(builder, "/status.js", "status.js", MediaType.TEXT_JAVASCRIPT_UTF_8);
     }
 
-    private HttpResponse serveStatus(ServiceRequestContext context, HttpRequest request) {
-        ApiError refusal = authorizer.findRefusal(request.headers(), Role.SCORE);
-        if (refusal != null) {
-            return JsonCodec.INSTANCE.encodeError(refusal);
-        }
-        return renderResponse(context, MediaType.JSON, () -> HttpData.wrap(Json.toBytes(service.getStatus())));
+    private void addJsonRoute(ServerBuilder builder, String path, Supplier<Object> document) {
+        builder.route().get(path).build((context, request) -> {
+            ApiError refusal = authorizer.findRefusal(request.headers(), Role.SCORE);
+            if (refusal != null) {
+                return JsonCodec.INSTANCE.encodeError(refusal);
+            }
+            return renderResponse(context, MediaType.JSON, () -> HttpData.wrap(Json.toBytes(document.get())));
+        });
     }
 
     private static HttpResponse renderResponse(

@@ -53,7 +53,9 @@ final class RecordedDelays {
         try (BufferedReader reader = new BufferedReader(new InputStreamReader(
                 new GZIPInputStream(RecordedDelays.class.getResourceAsStream("recorded-delays.csv.gz")), UTF_8))) {
             return reader.lines()
-                    .map(line -> Arrays.stream(line.split(",")).mapToInt(Integer::parseInt).toArray())
+                    .map(line -> Arrays.stream(line.split(","))
+                            .mapToInt(Integer::parseInt)
+                            .toArray())
                     .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -9,6 +9,7 @@ import io.netty.util.AsciiString;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.RecentInlineFeatures;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.ScoringService;
@@ -32,6 +33,7 @@ public final class ScoreHandler {
     private final BooleanSupplier readiness;
     private final @Nullable TraceExporter traces;
     private final FeatureResolver resolver;
+    private final RecentInlineFeatures inlineFeatures = new RecentInlineFeatures();
     private final Semaphore debugPermits = new Semaphore(ApiLimits.MAX_CONCURRENT_DEBUG_CALLS);
     private final Counter partialResponses;
     private final Counter lateResponses;
@@ -65,6 +67,7 @@ public final class ScoreHandler {
         long bodyNanos = System.nanoTime();
         ScoreArguments arguments = codec.decodeScoreRequest(body, resolver);
         ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()));
+        inlineFeatures.recordFeatures(arguments.features(), bodyNanos);
         if (arguments.debug()) {
             return scoreWithInputs(context, codec, query, permit);
         }
@@ -117,5 +120,9 @@ public final class ScoreHandler {
                                 result, DebugInputs.formatRows(result, service.getCatalog()), context.alloc()),
                         context.blockingTaskExecutor())
                 .whenComplete((_, _) -> debugPermits.release());
+    }
+
+    public RecentInlineFeatures getInlineFeatures() {
+        return inlineFeatures;
     }
 }

@@ -1,13 +1,5 @@
 package io.trimfan.root.api.grpc;
 
-import io.trimfan.root.api.call.ApiMethod;
-import io.trimfan.root.api.call.FeatureResolver;
-import io.trimfan.root.api.call.Compression;
-import io.trimfan.root.api.call.DeleteBatch;
-import io.trimfan.root.api.call.WriteBatch;
-import io.trimfan.root.api.call.ApiCodec;
-import io.trimfan.root.api.call.ApiError;
-import io.trimfan.root.api.call.ScoreArguments;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.primitives.Ints;
@@ -30,6 +22,14 @@ import io.trimfan.api.v1.WriteFeaturesResponse;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.root.api.call.ApiCodec;
+import io.trimfan.root.api.call.ApiError;
+import io.trimfan.root.api.call.ApiMethod;
+import io.trimfan.root.api.call.Compression;
+import io.trimfan.root.api.call.DeleteBatch;
+import io.trimfan.root.api.call.FeatureResolver;
+import io.trimfan.root.api.call.ScoreArguments;
+import io.trimfan.root.api.call.WriteBatch;
 import io.trimfan.root.scoring.ScoreResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,13 +1,5 @@
 package io.trimfan.root.api.json;
 
-import io.trimfan.root.api.call.ApiMethod;
-import io.trimfan.root.api.call.FeatureResolver;
-import io.trimfan.root.api.call.Compression;
-import io.trimfan.root.api.call.DeleteBatch;
-import io.trimfan.root.api.call.WriteBatch;
-import io.trimfan.root.api.call.ApiCodec;
-import io.trimfan.root.api.call.ApiError;
-import io.trimfan.root.api.call.ScoreArguments;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpResponse;
@@ -19,6 +11,14 @@ import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import io.netty.buffer.ByteBufAllocator;
 import io.trimfan.core.Json;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.root.api.call.ApiCodec;
+import io.trimfan.root.api.call.ApiError;
+import io.trimfan.root.api.call.ApiMethod;
+import io.trimfan.root.api.call.Compression;
+import io.trimfan.root.api.call.DeleteBatch;
+import io.trimfan.root.api.call.FeatureResolver;
+import io.trimfan.root.api.call.ScoreArguments;
+import io.trimfan.root.api.call.WriteBatch;
 import io.trimfan.root.scoring.ScoreResult;
 import java.time.Duration;
 import java.util.Arrays;

@@ -14,18 +14,18 @@ import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
 import io.trimfan.node.TlsFiles;
-import io.trimfan.root.scoring.RootStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** The status of each root that answered, and an error message for each that did not. */
-record RootStatuses(List<RootStatus> statuses, List<String> errors) {
+/** The JSON document of each root that answered, and an error message for each that did not. */
+record RootResponses<T>(List<T> documents, List<String> errors) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    static RootStatuses fetchStatuses(List<RootRecord> roots, Credentials credentials) {
+    static <T> RootResponses<T> fetchDocuments(
+            List<RootRecord> roots, Credentials credentials, String path, Class<T> type) {
         TlsFiles tls = credentials.getTls();
         ClientFactoryBuilder factoryBuilder = ClientFactory.builder();
         if (tls != null) {
@@ -40,14 +40,14 @@ record RootStatuses(List<RootStatus> statuses, List<String> errors) {
                 clientBuilder.auth(AuthToken.ofOAuth2(token));
             }
             WebClient client = clientBuilder.build();
-            List<CompletableFuture<RootStatus>> responses = roots.stream()
-                    .map(root -> (tls == null ? "http://" : "https://") + root.address() + "/v1/status")
-                    .map(uri -> client.get(uri).aggregate().thenApply(RootStatuses::parseResponse))
+            List<CompletableFuture<T>> responses = roots.stream()
+                    .map(root -> (tls == null ? "http://" : "https://") + root.address() + path)
+                    .map(uri -> client.get(uri).aggregate().thenApply(response -> parseResponse(response, type)))
                     .toList();
-            RootStatuses result = new RootStatuses(new ArrayList<>(), new ArrayList<>());
+            RootResponses<T> result = new RootResponses<>(new ArrayList<>(), new ArrayList<>());
             for (int index = 0; index < roots.size(); index++) {
                 try {
-                    result.statuses.add(responses.get(index).join());
+                    result.documents.add(responses.get(index).join());
                 } catch (CompletionException e) {
                     result.errors.add("root %s is not included: %s"
                             .formatted(roots.get(index).rootId(), Throwables.getRootCause(e)));
@@ -57,10 +57,10 @@ record RootStatuses(List<RootStatus> statuses, List<String> errors) {
         }
     }
 
-    private static RootStatus parseResponse(AggregatedHttpResponse response) {
+    private static <T> T parseResponse(AggregatedHttpResponse response, Class<T> type) {
         if (!response.status().isSuccess()) {
             throw new TrimfanException(Code.UNAVAILABLE, "HTTP %s: %.200s", response.status(), response.contentUtf8());
         }
-        return Json.parse(response.content().array(), RootStatus.class, "root status");
+        return Json.parse(response.content().array(), type, "the root's response");
     }
 }
