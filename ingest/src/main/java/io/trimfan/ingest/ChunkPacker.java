@@ -1,5 +1,9 @@
 package io.trimfan.ingest;
 
+import io.trimfan.core.value.EventTimes;
+import io.trimfan.ingest.EventOptions.Operation;
+import io.trimfan.ingest.EventOptions.Nulls;
+import io.trimfan.ingest.EventBuilder.Target;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.ingest.LoadSchema.ID_SLOT;
 
@@ -13,90 +17,100 @@ import io.trimfan.core.value.ValueJson;
 import io.trimfan.ingest.file.FeatureFileReader.Chunk;
 import io.trimfan.ingest.file.RowError;
 import io.trimfan.ingest.file.RowSink;
-import io.trimfan.store.EntityWrite;
+import io.trimfan.store.EntityEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Packs the rows of one chunk into store writes. */
+/** Packs the rows of one chunk into store events. */
 final class ChunkPacker implements RowSink {
-    /** An invalid row that follows {@code precedingWriteCount} valid rows of its chunk. */
-    record InvalidRow(int precedingWriteCount, RowError error) {}
+    /** An invalid row that follows {@code precedingEventCount} valid rows of its chunk. */
+    record InvalidRow(int precedingEventCount, RowError error) {}
 
-    record PackedChunk(List<EntityWrite> writes, List<InvalidRow> invalidRows) {}
+    record PackedChunk(List<EntityEvent> events, List<InvalidRow> invalidRows) {}
 
     /** What a decoder substitutes for malformed input. */
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
     private final LoadSchema schema;
     private final List<String> slotNames;
-    private final List<GroupWriter> writers;
-    private final GroupWriter[] writerBySlot;
-    private final int[] featureIndexBySlot;
+private final EventOptions options;
+private final EventBuilder builder;
     private final int[] lastRowNumberBySlot;
-    private final List<EntityWrite> writes = new ArrayList<>();
+    private final List<EntityEvent> events = new ArrayList<>();
     private final List<InvalidRow> invalidRows = new ArrayList<>();
     private final List<String> skippedKeys = new ArrayList<>();
     private int rowNumber = 1;
     private long entityId;
+private long eventTimeMillis;
 
     private ChunkPacker(LoadSchema schema) {
         this.schema = schema;
         slotNames = schema.getSlotNames();
-        writers = schema.getLayouts().stream()
-                .map(layout -> new GroupWriter(layout, schema.getRetiredNames()))
-                .toList();
-        writerBySlot = new GroupWriter[slotNames.size()];
-        featureIndexBySlot = new int[slotNames.size()];
-        lastRowNumberBySlot = new int[slotNames.size()];
-        int slot = ID_SLOT + 1;
-        for (GroupWriter writer : writers) {
-            for (int index = 0; index < writer.getLayout().getFeatures().size(); index++, slot++) {
-                writerBySlot[slot] = writer;
-                featureIndexBySlot[slot] = index;
-            }
-        }
-    }
+options = schema.getEventOptions();
+builder = EventBuilder.of(schema);
+eventTimeMillis = options.timeMillis();
+lastRowNumberBySlot = new int[slotNames.size()];
+}
 
     static PackedChunk packChunk(LoadSchema schema, Chunk chunk) {
         ChunkPacker packer = new ChunkPacker(schema);
         chunk.decodeRows(packer);
-        return new PackedChunk(packer.writes, packer.invalidRows);
+        return new PackedChunk(packer.events, packer.invalidRows);
     }
 
     @Override
     public boolean isNullable(int slot) {
-        return slot != ID_SLOT && getFeature(slot).nullable();
-    }
+return schema.isFeature(slot) && schema.getFeature(slot).nullable();
+}
 
-    private Feature getFeature(int slot) {
-        return writerBySlot[slot].getLayout().getFeatures().get(featureIndexBySlot[slot]);
-    }
+@Override
+public boolean isNullByDefault(int slot) {
+return options.operation() == Operation.WRITE && isNullable(slot);
+}
 
-    @Override
-    public void setNull(int slot) {
-        claimFeature(slot, "null").setNull(featureIndexBySlot[slot]);
-    }
+@Override
+public void setNull(int slot) {
+if (options.operation() == Operation.UPDATE && schema.isFeature(slot)) {
+if (options.nulls() == null) {
+throw invalidArgument("'%s' is null; pass --nulls=skip to keep the stored value, or --nulls=set to store null", slotNames.get(slot));
+}
+if (options.nulls() == Nulls.SKIP) {
+return;
+}
+}
+Target target = claimFeature(slot, "null");
+target.writer().setNull(target.featureIndex());
+}
 
-    @Override
-    public void setLong(int slot, long value) {
-        if (slot == ID_SLOT) {
-            claimSlot(slot);
-            entityId = value;
-        } else {
-            claimFeature(slot, "an integer").setLong(featureIndexBySlot[slot], value);
-        }
-    }
+@Override
+public void setLong(int slot, long value) {
+if (slot == ID_SLOT) {
+claimSlot(slot);
+entityId = value;
+} else if (schema.isEventTime(slot)) {
+claimSlot(slot);
+eventTimeMillis = EventTimes.checkMillis(value, slotNames.get(slot));
+} else {
+Target target = claimFeature(slot, "an integer");
+target.writer().setLong(target.featureIndex(), value);
+}
+}
 
-    @Override
-    public void setDouble(int slot, double value) {
-        claimFeature(slot, "a floating-point number").setDouble(featureIndexBySlot[slot], value);
-    }
+@Override
+public void setDouble(int slot, double value) {
+if (options.operation() == Operation.UPDATE && Double.isNaN(value)) {
+setNull(slot);
+} else {
+Target target = claimFeature(slot, "a floating-point number");
+target.writer().setDouble(target.featureIndex(), value);
+}
+}
 
     @Override
     public void checkPrecision(int slot, double value, ValueType sourceType) {
-        if (slot != ID_SLOT) {
-            ElementCodec.checkPrecision(getFeature(slot), value, sourceType);
+        if (schema.isFeature(slot)) {
+            ElementCodec.checkPrecision(schema.getFeature(slot), value, sourceType);
         }
     }
 
@@ -104,8 +118,13 @@ final class ChunkPacker implements RowSink {
     public void setText(int slot, String text) {
         if (slot == ID_SLOT) {
             setLong(slot, ValueJson.parseEntityId(text, slotNames.get(ID_SLOT)));
-        } else if (!getFeature(slot).isString()) {
-            claimFeature(slot, "text").setText(featureIndexBySlot[slot], text);
+        } else if (schema.isEventTime(slot)) {
+setLong(slot, EventTimes.parseMillis(text, slotNames.get(slot)));
+} else if (options.operation() == Operation.UPDATE && text.equalsIgnoreCase("NaN")) {
+setNull(slot);
+} else if (!schema.getFeature(slot).isString()) {
+            Target target = claimFeature(slot, "text");
+target.writer().setText(target.featureIndex(), text);
         } else if (text.equals("NaN")) {
             setNull(slot); // Python writes a missing value of any pandas column as a bare NaN.
         } else {
@@ -115,45 +134,48 @@ final class ChunkPacker implements RowSink {
 
     @Override
     public void setString(int slot, String text) {
-        if (slot == ID_SLOT || !getFeature(slot).isString()) {
+        if (!schema.isFeature(slot) || !schema.getFeature(slot).isString()) {
             setText(slot, text);
         } else if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
             throw invalidArgument(
                     "feature '%s' has value '%.100s' with U+FFFD or undecodable bytes; save the file as UTF-8",
                     slotNames.get(slot), text);
         } else {
-            claimFeature(slot, "a string").setText(featureIndexBySlot[slot], text);
+            Target target = claimFeature(slot, "a string");
+target.writer().setText(target.featureIndex(), text);
         }
     }
 
     @Override
     public void setLongs(int slot, long[] values) {
-        claimFeature(slot, "an array").setLongs(featureIndexBySlot[slot], values, 0, values.length);
+        Target target = claimFeature(slot, "an array");
+target.writer().setLongs(target.featureIndex(), values, 0, values.length);
     }
 
     @Override
     public void setDoubles(int slot, double[] values) {
-        claimFeature(slot, "an array").setDoubles(featureIndexBySlot[slot], values, 0, values.length);
+        Target target = claimFeature(slot, "an array");
+target.writer().setDoubles(target.featureIndex(), values, 0, values.length);
     }
 
     @Override
     public void setTexts(int slot, String[] texts) {
-        GroupWriter writer = claimFeature(slot, "an array");
-        Feature feature = getFeature(slot);
+        Target target = claimFeature(slot, "an array");
+        Feature feature = schema.getFeature(slot);
         if (feature.isScalar() || feature.isString()) {
             throw invalidArgument("feature '%s' has an array value, expected a scalar", feature.name());
         }
-        writer.setValue(featureIndexBySlot[slot], FeatureValue.parse(feature, texts));
+        target.writer().setValue(target.featureIndex(), FeatureValue.parse(feature, texts));
     }
 
-    /** Marks a feature as set in the current row, and returns its writer. */
-    private GroupWriter claimFeature(int slot, String valueDescription) {
-        if (slot == ID_SLOT) {
+    /** Marks a feature as set in the current row, and returns where its value goes. */
+private Target claimFeature(int slot, String valueDescription) {
+if (!schema.isFeature(slot)) {
             throw invalidArgument(
-                    "%s is %s, expected a signed 64-bit integer", slotNames.get(ID_SLOT), valueDescription);
+                    "%s is %s, expected a signed 64-bit integer", slotNames.get(slot), valueDescription);
         }
         claimSlot(slot);
-        return writerBySlot[slot];
+        return builder.claimTarget(slot);
     }
 
     private void claimSlot(int slot) {
@@ -171,8 +193,8 @@ final class ChunkPacker implements RowSink {
     /** Refuses a row that is evidently meant for another group, because it would set a whole group to null. */
     private void checkGroupsNamed() {
         int startSlot = ID_SLOT + 1;
-        for (GroupWriter writer : writers) {
-            int endSlot = startSlot + writer.getLayout().getFeatures().size();
+        for (GroupLayout layout : schema.getLayouts()) {
+int endSlot = startSlot + layout.getFeatures().size();
             if (Arrays.stream(lastRowNumberBySlot, startSlot, endSlot).noneMatch(number -> number == rowNumber)) {
                 for (String key : skippedKeys) {
                     Feature feature = schema.findFeature(key);
@@ -182,7 +204,7 @@ final class ChunkPacker implements RowSink {
                                         + " correct --group, or give one of that group's features an explicit null",
                                 key,
                                 feature.group(),
-                                writer.getLayout().getGroup().name());
+                                layout.getGroup().name());
                     }
                 }
             }
@@ -192,26 +214,29 @@ final class ChunkPacker implements RowSink {
 
     @Override
     public void finishRow() {
-        if (lastRowNumberBySlot[ID_SLOT] != rowNumber) {
-            throw invalidArgument("the row has no '%s'", slotNames.get(ID_SLOT));
-        }
-        if (!skippedKeys.isEmpty()) {
-            checkGroupsNamed();
-            skippedKeys.clear();
-        }
-        List<PackedGroup> groups = new ArrayList<>(writers.size());
-        for (GroupWriter writer : writers) {
-            groups.add(writer.finish());
-        }
-        writes.add(new EntityWrite(entityId, groups));
-        rowNumber++;
-    }
+checkClaimed(ID_SLOT);
+if (options.timeColumn() != null) {
+checkClaimed(slotNames.size() - 1);
+}
+if (!skippedKeys.isEmpty() && options.operation() == Operation.WRITE) {
+checkGroupsNamed();
+}
+skippedKeys.clear();
+events.add(builder.finishEvent(entityId, eventTimeMillis));
+rowNumber++;
+}
+
+private void checkClaimed(int slot) {
+if (lastRowNumberBySlot[slot] != rowNumber) {
+throw invalidArgument("the row has no '%s'", slotNames.get(slot));
+}
+}
 
     @Override
     public void rejectRow(RowError error) {
-        writers.forEach(GroupWriter::reset);
+        builder.discardRow();
         skippedKeys.clear();
-        invalidRows.add(new InvalidRow(writes.size(), error));
+        invalidRows.add(new InvalidRow(events.size(), error));
         rowNumber++;
     }
 }

@@ -1,12 +1,15 @@
 package io.trimfan.ingest;
 
+import io.trimfan.store.change.ChangeOutcome;
+import java.util.Map;
+import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.ingest.file.FeatureFiles;
 import io.trimfan.ingest.file.InputFile;
 import io.trimfan.store.BulkWriter;
-import io.trimfan.store.EntityWrite;
+import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeatureLoader {
     private final LoadOptions options;
     private final LoadSchema schema;
+private final OutcomeCounts outcomes = new OutcomeCounts();
     private final @Nullable BulkWriter writer;
 
     private FeatureLoader(Catalog catalog, LoadOptions options, @Nullable FeatureStore store) {
@@ -50,7 +54,7 @@ public final class FeatureLoader {
         } catch (TrimfanException e) {
             errors.add(String.valueOf(e.getMessage()));
         }
-        long writtenRowCount = 0;
+        
         long unconfirmedRowCount = 0;
         if (writer != null) {
             try {
@@ -58,15 +62,14 @@ public final class FeatureLoader {
             } catch (TrimfanException e) {
                 errors.add(String.valueOf(e.getMessage()));
             }
-            writtenRowCount = writer.getAcknowledgedRowCount();
-            unconfirmedRowCount = writer.getSubmittedRowCount() - writtenRowCount;
+            unconfirmedRowCount = writer.getSubmittedRowCount() - countRows(_ -> true);
         }
         return new LoadSummary(
                 schema.getLayouts().stream()
                         .map(layout -> layout.getGroup().name())
                         .toList(),
                 pipeline.getValidRowCount(),
-                writtenRowCount,
+                countRows(outcome -> !outcome.isSkipped()), outcomes.awaitCounts(),
                 unconfirmedRowCount,
                 pipeline.getInvalidRowCount(),
                 pipeline.getCompletedFileCount(),
@@ -76,7 +79,11 @@ public final class FeatureLoader {
                 errors.isEmpty() ? null : String.join("; ", errors));
     }
 
-    /** Reads the files once without writing, so that a conflict leaves the store unchanged. */
+    private long countRows(Predicate<ChangeOutcome> filter) {
+return outcomes.awaitCounts().entrySet().stream().filter(entry -> filter.test(entry.getKey())).mapToLong(Map.Entry::getValue).sum();
+}
+
+/** Reads the files once without writing, so that a conflict leaves the store unchanged. */
     private void checkNoConflict(List<InputFile> files) throws IOException {
         try (ConflictCheck check = new ConflictCheck(files)) {
             new RowPipeline(options, schema, LoadListener.NONE, check::addRows)
@@ -85,9 +92,9 @@ public final class FeatureLoader {
         }
     }
 
-    private void writeRows(List<EntityWrite> rows) {
+    private void writeRows(List<EntityEvent> rows) {
         if (writer != null) {
-            var _ = writer.writeRows(rows);
+            outcomes.addWrite(writer.submitRows(rows));
         }
     }
 }

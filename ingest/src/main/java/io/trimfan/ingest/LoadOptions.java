@@ -9,12 +9,12 @@ import java.util.List;
 /**
  * What a load writes, and what it tolerates.
  *
- * @param groupNames the groups to replace; if empty, the scope's implicit group
+ * @param groupNames the groups to replace; if empty, the scope's implicit group, or for an update all of its groups
  * @param ignoreUnknownKeys whether a JSON line may have keys that are not features of the scope
  * @param maxErrorCount how many invalid rows are skipped; the next one stops the load
  */
 public record LoadOptions(
-        Scope scope, List<String> groupNames, ReadOptions readOptions, boolean ignoreUnknownKeys, long maxErrorCount) {
+        Scope scope, List<String> groupNames, ReadOptions readOptions, boolean ignoreUnknownKeys, long maxErrorCount, EventOptions events) {
     public LoadOptions {
         if (!scope.isStored()) {
             throw invalidArgument("--scope is %s, expected user or candidate", scope);

@@ -1,5 +1,7 @@
 package io.trimfan.ingest;
 
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.ingest.EventOptions.Operation;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.ingest.file.ColumnResolver.normalizeName;
 
@@ -20,15 +22,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The groups that a load writes, and the columns that supply them. Slot 0 is the entity ID; the features follow in
- * group order. Thread-safe.
+ * group order, and then the event time if the load has such a column. Thread-safe.
  */
 final class LoadSchema implements ColumnResolver {
     static final int ID_SLOT = 0;
-    private static final int MAX_REPORTED_NAMES = 20;
+    private static final int NO_SLOT = Integer.MIN_VALUE;
+private static final int MAX_REPORTED_NAMES = 20;
 
-    private final Catalog catalog;
+    private record FeatureSlot(Feature feature, GroupLayout layout) {}
+
+private final Catalog catalog;
+private final List<FeatureSlot> featureSlots = new ArrayList<>();
     private final LoadOptions options;
     private final List<GroupLayout> layouts;
+private final Map<String, Long> ttlSecondsByGroup;
+private final int eventTimeSlot;
     private final List<String> slotNames = new ArrayList<>();
     private final Map<String, Integer> slotsByName = new HashMap<>();
     private final ListMultimap<String, String> namesByNormalizedName = ArrayListMultimap.create();
@@ -37,23 +45,74 @@ final class LoadSchema implements ColumnResolver {
     LoadSchema(Catalog catalog, LoadOptions options) {
         this.catalog = catalog;
         this.options = options;
-        layouts = catalog.selectGroups(options.scope(), options.groupNames()).stream()
-                .map(GroupLayout::of)
-                .toList();
+        List<FeatureGroup> groups = selectGroups(catalog, options);
+layouts = groups.stream().map(GroupLayout::of).toList();
+ttlSecondsByGroup = catalog.resolveTtls(groups, options.events().ttlSeconds());
         String idColumn = options.readOptions().idColumn();
         slotNames.add(idColumn);
-        layouts.forEach(layout -> layout.getFeatures().forEach(feature -> slotNames.add(feature.name())));
+        for (GroupLayout layout : layouts) {
+for (Feature feature : layout.getFeatures()) {
+slotNames.add(feature.name());
+featureSlots.add(new FeatureSlot(feature, layout));
+}
+}
         for (String name : slotNames) {
             if (slotsByName.put(name, slotsByName.size()) != null) {
                 throw invalidArgument("the ID column '%s' is also a feature of the loaded groups", name);
             }
         }
         namesByNormalizedName.put(normalizeName(idColumn), idColumn);
+String timeColumn = options.events().timeColumn();
+eventTimeSlot = timeColumn == null ? NO_SLOT : slotNames.size();
+if (timeColumn != null) {
+if (slotsByName.put(timeColumn, eventTimeSlot) != null) {
+throw invalidArgument("the event time column '%s' is also the ID or a loaded feature; copy it under another name", timeColumn);
+}
+slotNames.add(timeColumn);
+namesByNormalizedName.put(normalizeName(timeColumn), timeColumn);
+}
         catalog.getFeatures()
                 .forEach(feature -> namesByNormalizedName.put(normalizeName(feature.name()), feature.name()));
     }
 
-    List<GroupLayout> getLayouts() {
+    private static List<FeatureGroup> selectGroups(Catalog catalog, LoadOptions options) {
+Operation operation = options.events().operation();
+if (operation == Operation.DELETE) {
+return List.of();
+}
+return operation == Operation.UPDATE && options.groupNames().isEmpty() ? catalog.getGroups(options.scope()) : catalog.selectGroups(options.scope(), options.groupNames());
+}
+
+boolean isFeature(int slot) {
+return slot > ID_SLOT && slot != eventTimeSlot;
+}
+
+Feature getFeature(int slot) {
+return featureSlots.get(slot - 1).feature();
+}
+
+GroupLayout getLayout(int slot) {
+return featureSlots.get(slot - 1).layout();
+}
+
+EventOptions getEventOptions() {
+return options.events();
+}
+
+Map<String, Long> getTtlSecondsByGroup() {
+return ttlSecondsByGroup;
+}
+
+@Override
+public boolean isEventTime(int slot) {
+return slot == eventTimeSlot;
+}
+
+private boolean requiresColumn(int slot) {
+return !isFeature(slot) || (options.events().operation() == Operation.WRITE && !getRetiredNames().contains(slotNames.get(slot)));
+}
+
+List<GroupLayout> getLayouts() {
         return layouts;
     }
 
@@ -93,9 +152,9 @@ final class LoadSchema implements ColumnResolver {
             }
         }
         List<String> missingNames = IntStream.range(0, slotNames.size())
-                .filter(slot -> !namesBySlot.containsKey(slot))
+                .filter(slot -> !namesBySlot.containsKey(slot) && requiresColumn(slot))
                 .mapToObj(slotNames::get)
-                .filter(name -> !getRetiredNames().contains(name))
+                
                 .toList();
         if (!missingNames.isEmpty()) {
             throw invalidArgument(
@@ -154,12 +213,15 @@ final class LoadSchema implements ColumnResolver {
 
     @Override
     public boolean isString(int slot) {
-        Feature feature = slot > ID_SLOT ? catalog.findFeature(slotNames.get(slot)) : null;
-        return feature != null && feature.isString();
+        
+        return isEventTime(slot) || (isFeature(slot) && getFeature(slot).isString());
     }
 
     @Override
     public void rejectColumnType(int slot, String typeName) {
+if (isEventTime(slot)) {
+throw invalidArgument("'%s' has type %s, expected milliseconds or a timestamp with a time zone", slotNames.get(slot), typeName);
+}
         throw invalidArgument(
                 "'%s' has type %s, expected a number, a string or an array of numbers", slotNames.get(slot), typeName);
     }

@@ -1,5 +1,7 @@
 package io.trimfan.ingest;
 
+import io.trimfan.store.change.ChangeOutcome;
+import java.util.Map;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * What a load did. Rows are written in file order, so a load that stops has written the valid rows before that point.
  *
  * @param validRowCount the valid rows that were read before the load ended
- * @param writtenRowCount the rows that the store acknowledged as durable
+ * @param writtenRowCount the rows that the store applied, and acknowledged as durable
+ * @param outcomeCounts the acknowledged rows, applied or skipped, by outcome
  * @param unconfirmedRowCount the rows that were sent when the store failed, and may or may not be stored
  * @param invalidRowCount the rows that were refused, of which nothing was written
  * @param completedFileCount the files that were read to their end
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record LoadSummary(
         List<String> groups,
         long validRowCount,
-        long writtenRowCount,
+        long writtenRowCount, Map<ChangeOutcome, Long> outcomeCounts,
         long unconfirmedRowCount,
         long invalidRowCount,
         int completedFileCount,

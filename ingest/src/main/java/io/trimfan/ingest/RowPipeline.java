@@ -9,7 +9,7 @@ import io.trimfan.ingest.ChunkPacker.PackedChunk;
 import io.trimfan.ingest.file.FeatureFileReader;
 import io.trimfan.ingest.file.FeatureFileReader.Chunk;
 import io.trimfan.ingest.file.FeatureFiles;
-import io.trimfan.store.EntityWrite;
+import io.trimfan.store.EntityEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -29,7 +29,7 @@ final class RowPipeline {
 
     /** Receives the valid rows. */
     interface BatchConsumer {
-        void acceptRows(int fileIndex, List<EntityWrite> rows) throws IOException;
+        void acceptRows(int fileIndex, List<EntityEvent> rows) throws IOException;
     }
 
     private final LoadOptions options;
@@ -109,17 +109,17 @@ final class RowPipeline {
             PackedChunk chunk = pendingChunks.remove().join();
             for (InvalidRow row : chunk.invalidRows()) {
                 if (++invalidRowCount > options.maxErrorCount()) {
-                    emitRows(chunk.writes().subList(0, row.precedingWriteCount()));
+                    emitRows(chunk.events().subList(0, row.precedingEventCount()));
                     throw invalidArgument("%s", row.error());
                 }
                 listener.reportSkippedRow(row.error());
             }
-            emitRows(chunk.writes());
+            emitRows(chunk.events());
         }
     }
 
-    private void emitRows(List<EntityWrite> rows) throws IOException {
-        for (List<EntityWrite> batch : Lists.partition(rows, MAX_ROWS_PER_BATCH)) {
+    private void emitRows(List<EntityEvent> rows) throws IOException {
+        for (List<EntityEvent> batch : Lists.partition(rows, MAX_ROWS_PER_BATCH)) {
             consumer.acceptRows(completedFileCount, batch);
             validRowCount += batch.size();
         }

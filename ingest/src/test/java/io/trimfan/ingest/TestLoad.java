@@ -41,7 +41,8 @@ final class TestLoad implements LoadListener, AutoCloseable {
     Catalog addedGroups = Catalog.EMPTY;
     List<String> groupNames = List.of();
     ReadOptions readOptions = ReadOptions.DEFAULT;
-    boolean ignoreUnknownKeys;
+    EventOptions events = EventOptions.DEFAULT;
+boolean ignoreUnknownKeys;
     long maxErrorCount;
 
     TestLoad() {
@@ -81,7 +82,7 @@ final class TestLoad implements LoadListener, AutoCloseable {
     }
 
     LoadSummary loadFiles(List<Path> files, FeatureStore target) throws IOException {
-        LoadOptions options = new LoadOptions(CANDIDATE, groupNames, readOptions, ignoreUnknownKeys, maxErrorCount);
+        LoadOptions options = new LoadOptions(CANDIDATE, groupNames, readOptions, ignoreUnknownKeys, maxErrorCount, events);
         return FeatureLoader.loadFiles(files, Catalog.of(features).merge(addedGroups), options, target, this);
     }
 

@@ -1,5 +1,10 @@
 package io.trimfan.cli.features;
 
+import io.trimfan.store.change.ChangeOutcome;
+import java.util.Map;
+import io.trimfan.ingest.EventOptions;
+import io.trimfan.ingest.EventOptions.Nulls;
+import io.trimfan.ingest.EventOptions.Operation;
 import io.trimfan.cli.OutputOption;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
@@ -53,7 +58,19 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--ignore-unknown-keys", description = "Skip JSON keys that are not features of the scope.")
     private boolean ignoreUnknownKeys;
 
-    @Option(names = "--dry-run", description = "Validate the files, and write nothing.")
+    @Option(names = "--update", description = "Change only the features that a row has. Creates no entity or group.")
+private boolean update;
+
+@Option(names = "--nulls", paramLabel = "set|skip", description = "With --update: store a null, or keep the stored value. Default: refuse it.")
+private @Nullable Nulls nulls;
+
+@Mixin
+private EventTimeOptions eventTime;
+
+@Option(names = "--ttl-s", paramLabel = "SECONDS", description = "Let the written groups expire; 0 for never. Default: the catalog's TTL.")
+private @Nullable Long ttlSeconds;
+
+@Option(names = "--dry-run", description = "Validate the files, and write nothing.")
     private boolean dryRun;
 
     @Option(names = "--catalog", paramLabel = "FILE", description = "Use this catalog instead of the cluster's.")
@@ -61,8 +78,9 @@ final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        LoadOptions options =
-                new LoadOptions(target.getScope(), groupNames, files.toReadOptions(), ignoreUnknownKeys, maxErrorCount);
+        EventOptions events = new EventOptions(update ? Operation.UPDATE : Operation.WRITE, eventTime.getColumn(), eventTime.parseMillis(), ttlSeconds, nulls);
+LoadOptions options =
+                new LoadOptions(target.getScope(), groupNames, files.toReadOptions(), ignoreUnknownKeys, maxErrorCount, events);
         Catalog catalog = catalogFile == null ? target.fetchCatalog() : Catalog.parse(Files.readAllBytes(catalogFile));
         LoadSummary summary;
         try (FeatureStore store = dryRun ? null : target.openStore();
@@ -87,7 +105,8 @@ final class LoadCommand implements Callable<Integer> {
         if (!summary.ignoredColumns().isEmpty()) {
             output.printLine("Ignored columns: %s", String.join(", ", summary.ignoredColumns()));
         }
-        if (summary.invalidRowCount() > 0) {
+        printUnappliedRows(summary.outcomeCounts(), output);
+if (summary.invalidRowCount() > 0) {
             output.printLine("Invalid rows, not written: %,d", summary.invalidRowCount());
         }
         if (summary.unconfirmedRowCount() > 0) {
@@ -99,4 +118,14 @@ final class LoadCommand implements Callable<Integer> {
                     summary.completedFileCount(), summary.fileCount());
         }
     }
+
+static void printUnappliedRows(Map<ChangeOutcome, Long> outcomeCounts, OutputOption output) {
+outcomeCounts.forEach((outcome, count) -> {
+if (outcome.isSkipped()) {
+output.printLine("Skipped as %s: %,d", outcome, count);
+} else if (outcome == ChangeOutcome.APPLIED_IN_PART) {
+output.printLine("Applied in part, because newer events are stored: %,d", count);
+}
+});
+}
 }

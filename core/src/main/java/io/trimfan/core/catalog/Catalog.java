@@ -1,5 +1,7 @@
 package io.trimfan.core.catalog;
 
+import java.util.stream.Stream;
+import static java.util.stream.Collectors.toUnmodifiableMap;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -108,14 +110,13 @@ public final class Catalog {
         return new Catalog(unionSignature, coldStartRows, implicitGroupNames, expiries, Set.copyOf(names));
     }
 
-    /** Returns the TTL of a write that sets none, or 0 if it does not expire. */
-    public long getDefaultTtlSeconds(FeatureGroup group) {
-        return expiries.stream()
-                .filter(expiry -> expiry.group().equals(group))
-                .mapToLong(GroupExpiry::ttlSeconds)
-                .findFirst()
-                .orElse(0);
-    }
+/** Returns, by group name, the TTL of each of {@code writtenGroups} that expires. A null {@code ttlSeconds} selects the defaults. */
+public Map<String, Long> resolveTtls(List<FeatureGroup> writtenGroups, @Nullable Long ttlSeconds) {
+Stream<GroupExpiry> selected = ttlSeconds == null
+ ? expiries.stream().filter(expiry -> writtenGroups.contains(expiry.group()))
+ : writtenGroups.stream().map(group -> new GroupExpiry(group, ttlSeconds));
+return selected.filter(expiry -> expiry.ttlSeconds() > 0).collect(toUnmodifiableMap(expiry -> expiry.group().name(), GroupExpiry::ttlSeconds));
+}
 
     /** A default may change, because it affects only later writes. */
     private Catalog withExpiries(List<GroupExpiry> changes) {

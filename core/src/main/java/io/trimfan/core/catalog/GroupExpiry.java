@@ -6,27 +6,24 @@ import static java.util.Objects.requireNonNullElse;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The TTL of a write of {@code group} that sets none itself. A {@code ttlSeconds} of 0 means that it does not expire. */
-public record GroupExpiry(FeatureGroup group, long ttlSeconds) {
+/** The TTL of a write of {@code group}. A {@code ttlSeconds} of 0 means that it does not expire. */
+record GroupExpiry(FeatureGroup group, long ttlSeconds) {
     /** Ten years. A larger TTL is probably in another unit, or a timestamp. */
-    public static final long MAX_TTL_SECONDS = Duration.ofDays(3650).toSeconds();
+    private static final long MAX_TTL_SECONDS = Duration.ofDays(3650).toSeconds();
 
     record Document(
             @Nullable Scope scope,
             @Nullable String group,
             @Nullable Long ttlS) {}
 
-    public GroupExpiry {
+    GroupExpiry {
         if (!group.scope().isStored()) {
             throw invalidArgument("an expiry entry has scope=%s, expected user or candidate", group.scope());
         }
-        checkTtl(ttlSeconds, "ttl_s");
-    }
-
-    public static void checkTtl(long ttlSeconds, String name) {
+        
         if (ttlSeconds < 0 || ttlSeconds > MAX_TTL_SECONDS) {
             throw invalidArgument(
-                    "%s is %d seconds, expected 1 to %d, or 0 for no expiry", name, ttlSeconds, MAX_TTL_SECONDS);
+                    "ttl_s is %d seconds, expected 1 to %d, or 0 for no expiry", ttlSeconds, MAX_TTL_SECONDS);
         }
     }
 

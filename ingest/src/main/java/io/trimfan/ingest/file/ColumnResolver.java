@@ -22,7 +22,12 @@ public interface ColumnResolver {
     /** Whether the slot is known to be a string feature, which a format without types cannot show. */
     boolean isString(int slot);
 
-    /** Reports a column whose type no feature can have. If this returns, the reader skips the column's values. */
+    /** Whether the slot takes an event time, for which a timestamp is converted to milliseconds. */
+default boolean isEventTime(int slot) {
+return false;
+}
+
+/** Reports a column whose type no feature can have. If this returns, the reader skips the column's values. */
     void rejectColumnType(int slot, String typeName);
 
     /** Returns {@code name} in lower case, with underscores in place of spaces and hyphens. */

@@ -61,7 +61,7 @@ final class ParquetChunk implements FeatureFileReader.Chunk {
         for (int firstRowIndex = 0; firstRowIndex < rowCount; firstRowIndex += TILE_ROW_COUNT) {
             int tileRowCount = Math.min(TILE_ROW_COUNT, rowCount - firstRowIndex);
             for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-                gatherColumn(columnIndex, firstRowIndex, tileRowCount, sink.isNullable(slots[columnIndex]), tile);
+                gatherColumn(columnIndex, firstRowIndex, tileRowCount, sink.isNullByDefault(slots[columnIndex]), tile);
             }
             for (int offset = 0; offset < tileRowCount; offset++) {
                 decodeRow(firstRowIndex + offset, tile[offset], sink);

@@ -1,5 +1,9 @@
 package io.trimfan.ingest.file;
 
+import org.apache.parquet.format.Type;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
 import io.trimfan.core.catalog.ValueType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -18,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("NullAway") // Thrift marks even required fields nullable. A file that lacks one is reported corrupt.
 record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elementsFactory) {
-    /** Returns null for a type that is neither a number nor a string. That includes dates and times, whose unit a model must know. */
+    private static final long JULIAN_DAY_OF_UNIX_EPOCH = 2_440_588;
+
+/** Returns null for a type that is neither a number nor a string. That includes dates and times, whose unit a model must know. */
     static @Nullable ParquetType findType(SchemaElement leaf) {
         // Writers set the older "converted" annotation too wherever it can express the logical type.
         if (leaf.isSetConverted_type()) {
@@ -36,7 +42,27 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
         return isAlwaysNull ? ofStrings() : null;
     }
 
-    private static @Nullable ParquetType findConvertedType(SchemaElement leaf) {
+    /** Returns the type that reads a timestamp as milliseconds since the Unix epoch, or null if it has no time zone. */
+static @Nullable ParquetType findInstantType(SchemaElement leaf) {
+if (leaf.getType() == Type.INT96) {
+// Spark's default: nanoseconds of the day, and then the Julian day.
+return ofIntegers(ValueType.INT64, reader -> {
+ByteBuffer bytes = ByteBuffer.wrap(reader.getBinary().getBytes()).order(ByteOrder.LITTLE_ENDIAN);
+return Duration.ofNanos(bytes.getLong()).plusDays(bytes.getInt() - JULIAN_DAY_OF_UNIX_EPOCH).toMillis();
+});
+}
+if (!leaf.isSetLogicalType() || !leaf.getLogicalType().isSetTIMESTAMP() || !leaf.getLogicalType().getTIMESTAMP().isIsAdjustedToUTC()) {
+return null;
+}
+long unitsPerMillisecond = switch (leaf.getLogicalType().getTIMESTAMP().getUnit().getSetField()) {
+case MILLIS -> 1;
+case MICROS -> 1_000;
+case NANOS -> 1_000_000;
+};
+return ofIntegers(ValueType.INT64, reader -> Math.floorDiv(reader.getLong(), unitsPerMillisecond));
+}
+
+private static @Nullable ParquetType findConvertedType(SchemaElement leaf) {
         return switch (leaf.getConverted_type()) {
             case INT_8 -> ofIntegers(ValueType.INT8, ColumnReader::getInteger);
             case INT_16, INT_32, INT_64, UINT_8, UINT_16, UTF8, ENUM -> findPhysicalType(leaf);

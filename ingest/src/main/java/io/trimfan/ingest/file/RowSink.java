@@ -7,8 +7,12 @@ import io.trimfan.core.catalog.ValueType;
  * ColumnResolver} gave the value's column. A method refuses the current row by throwing {@code TrimfanException}.
  */
 public interface RowSink {
-    /** Whether omitting a value is the same as {@link #setNull}. */
     boolean isNullable(int slot);
+
+/** Whether omitting a value is the same as {@link #setNull}. */
+default boolean isNullByDefault(int slot) {
+return isNullable(slot);
+}
 
     void setNull(int slot);
 

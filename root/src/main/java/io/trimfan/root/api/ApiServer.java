@@ -1,5 +1,6 @@
 package io.trimfan.root.api;
 
+import io.trimfan.root.api.call.WriteBatch;
 import com.google.common.net.HostAndPort;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -56,7 +57,8 @@ public final class ApiServer implements AutoCloseable {
                         FeaturesGrpc.getWriteFeaturesMethod(),
                         "/v1/features/write",
                         Role.WRITE,
-                        (_, codec) -> writeHandler.admitWrite(codec)),
+                        (_, codec) -> writeHandler.admitWrite(codec, WriteBatch.Mode.REPLACE)),
+new ApiMethod(FeaturesGrpc.getUpdateFeaturesMethod(), "/v1/features/update", Role.WRITE, (_, codec) -> writeHandler.admitWrite(codec, WriteBatch.Mode.UPDATE)),
                 new ApiMethod(
                         FeaturesGrpc.getDeleteEntitiesMethod(),
                         "/v1/entities/delete",

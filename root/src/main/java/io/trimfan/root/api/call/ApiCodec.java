@@ -31,13 +31,13 @@ public interface ApiCodec {
     /** {@code debugInputs} has one JSON object per candidate, or is empty. */
     HttpData encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator);
 
-    WriteBatch decodeWriteRequest(byte[] body, Catalog catalog);
+    EventBatch decodeWriteRequest(byte[] body, Catalog catalog, WriteBatch.Mode mode);
 
-    HttpData encodeWriteResponse(long[] revisions);
+    HttpData encodeWriteResponse(BatchResult result);
 
-    DeleteBatch decodeDeleteRequest(byte[] body);
+    EventBatch decodeDeleteRequest(byte[] body);
 
-    HttpData encodeDeleteResponse(int deletedCount);
+    HttpData encodeDeleteResponse(BatchResult result);
 
     /** Returns the successful response with {@code content}, which one of the methods above has encoded. */
     HttpResponse toResponse(HttpData content);

@@ -21,7 +21,10 @@ public final class ApiLimits {
     /** A call that is still uploading holds memory, so a stalled client must lose it. */
     public static final Duration BODY_TIMEOUT = Duration.ofSeconds(5);
 
-    private ApiLimits() {}
+    /** The values of an update are objects of about 100 bytes each, however few bytes they have in the request. */
+static final int MAX_UPDATED_VALUE_COUNT = 100_000;
+
+private ApiLimits() {}
 
     public static void checkCount(String key, long count, int maxCount) {
         if (count > maxCount) {

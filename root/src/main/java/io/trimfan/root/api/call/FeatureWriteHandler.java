@@ -1,5 +1,7 @@
 package io.trimfan.root.api.call;
 
+import io.trimfan.store.EntityEvent;
+import io.trimfan.store.PendingWrite;
 import com.linecorp.armeria.common.HttpData;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -11,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
-/** The WriteFeatures and DeleteEntities methods. They have their own permits, so they never take a scoring call's. */
+/** The WriteFeatures, UpdateFeatures and DeleteEntities methods. They have their own permits, so they never take a scoring call's. */
 public final class FeatureWriteHandler {
     private static final ApiError OVERLOADED = ApiError.of(
             Code.RESOURCE_EXHAUSTED,
@@ -27,22 +29,13 @@ public final class FeatureWriteHandler {
         this.store = store;
     }
 
-    public Admission admitWrite(ApiCodec codec) {
-        return admitCall(body -> {
-            WriteBatch batch = codec.decodeWriteRequest(body, service.getCatalog());
-            long[] ids = batch.getWrites().stream().mapToLong(EntityWrite::id).toArray();
-            return invalidateAfter(store.writeRows(batch.getScope(), batch.getWrites()), batch.getScope(), ids)
-                    .thenApply(codec::encodeWriteResponse);
-        });
-    }
+public Admission admitWrite(ApiCodec codec, WriteBatch.Mode mode) {
+return admitCall(body -> applyBatch(codec.decodeWriteRequest(body, service.getCatalog(), mode)).thenApply(codec::encodeWriteResponse));
+}
 
-    public Admission admitDelete(ApiCodec codec) {
-        return admitCall(body -> {
-            DeleteBatch batch = codec.decodeDeleteRequest(body);
-            return invalidateAfter(store.deleteEntities(batch.scope(), batch.ids()), batch.scope(), batch.ids())
-                    .thenApply(codec::encodeDeleteResponse);
-        });
-    }
+public Admission admitDelete(ApiCodec codec) {
+return admitCall(body -> applyBatch(codec.decodeDeleteRequest(body)).thenApply(codec::encodeDeleteResponse));
+}
 
     private Admission admitCall(Function<byte[], CompletableFuture<HttpData>> bodyHandler) {
         if (!service.isReady()) {
@@ -64,8 +57,10 @@ public final class FeatureWriteHandler {
                 .whenComplete((_, _) -> permits.release());
     }
 
-    // A failed batch may have changed some of its entities, so it invalidates them too.
-    private <T> CompletableFuture<T> invalidateAfter(CompletableFuture<T> change, Scope scope, long[] ids) {
-        return change.whenComplete((_, _) -> service.invalidateRows(scope, ids));
-    }
+private CompletableFuture<BatchResult> applyBatch(EventBatch batch) {
+long[] ids = batch.events().stream().mapToLong(EntityEvent::id).toArray();
+PendingWrite write = store.submitRows(batch.scope(), batch.events());
+// A failed batch may have changed some of its entities, so it invalidates them too.
+return write.outcomes().whenComplete((_, _) -> service.invalidateRows(batch.scope(), ids)).thenApply(outcomes -> new BatchResult(batch, write, outcomes));
+}
 }

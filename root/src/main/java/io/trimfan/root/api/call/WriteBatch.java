@@ -1,7 +1,6 @@
 package io.trimfan.root.api.call;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.LruCache;
 import io.trimfan.core.TrimfanException;
@@ -15,13 +14,23 @@ import io.trimfan.core.value.FeatureValue;
 import io.trimfan.store.EntityWrite;
 import java.util.ArrayList;
 import java.util.List;
+import io.trimfan.store.EntityEvent;
+import io.trimfan.store.EntityUpdate;
+import io.trimfan.core.catalog.GroupExpiry;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.function.Consumer;
 
-/** Packs the rows of one WriteFeatures request. All of them are validated before any is written. Not thread-safe. */
+/** Collects the rows of one write or update request. All of them are validated before any is written. Not thread-safe. */
 public final class WriteBatch {
-    /** A feature of the written groups, and where its value for the current row goes. */
-    public record Field(Feature feature, GroupWriter writer, int featureIndex) {
+    /** Whether a row replaces whole groups, or changes only the features that it names. */
+    public enum Mode { REPLACE, UPDATE }
+
+    /** A feature of the selected groups, and the receiver of its value for the current row. */
+    public record Field(Feature feature, Consumer<FeatureValue> setter) {
         public void setValue(FeatureValue value) {
-            writer.setValue(featureIndex, value);
+            setter.accept(value);
         }
     }
 
@@ -30,16 +39,32 @@ public final class WriteBatch {
     private static final LruCache<FeatureGroup, GroupLayout> LAYOUTS = new LruCache<>(256, GroupLayout::of);
 
     private final Scope scope;
-    private final List<GroupWriter> writers;
-    private final List<EntityWrite> writes = new ArrayList<>();
+    private final Mode mode;
+    private final List<GroupLayout> layouts;
+    private final List<EntityEvent> events = new ArrayList<>();
 
-    /** Empty {@code groupNames} select the implicit group of {@code scope}. */
-    public WriteBatch(Catalog catalog, Scope scope, List<String> groupNames) {
+    // Only for REPLACE. There is one writer per layout.
+    private final List<GroupWriter> writers = new ArrayList<>();
+    private final Map<String, Long> ttlSecondsByGroup;
+
+    // Only for UPDATE.
+    private Map<GroupLayout, Map<String, FeatureValue>> updatedValues = new HashMap<>();
+    private int updatedValueCount;
+
+    /** Empty {@code groupNames} select the implicit group of {@code scope}, or for an update all of its groups. */
+    public WriteBatch(Catalog catalog, Scope scope, List<String> groupNames, Mode mode, @Nullable Long ttlSeconds) {
         ApiLimits.checkCount("groups", groupNames.size(), ApiLimits.MAX_NAME_COUNT);
+        if (mode == Mode.UPDATE && ttlSeconds != null) {
+            throw invalidArgument("ttl_s applies only to a write; an update keeps the expiry of its groups");
+        }
         this.scope = scope;
-        writers = catalog.selectGroups(scope, groupNames).stream()
-                .map(group -> new GroupWriter(getLayout(group)))
-                .toList();
+        this.mode = mode;
+        List<FeatureGroup> groups = mode == Mode.UPDATE && groupNames.isEmpty() ? catalog.getGroups(scope) : catalog.selectGroups(scope, groupNames);
+        layouts = groups.stream().map(WriteBatch::getLayout).toList();
+        ttlSecondsByGroup = catalog.resolveTtls(groups, ttlSeconds);
+        if (mode == Mode.REPLACE) {
+            layouts.forEach(layout -> writers.add(new GroupWriter(layout, catalog.getRetiredNames())));
+        }
     }
 
     private static synchronized GroupLayout getLayout(FeatureGroup group) {
@@ -47,38 +72,45 @@ public final class WriteBatch {
     }
 
     public Field getField(String featureName) {
-        for (GroupWriter writer : writers) {
-            int index = writer.getLayout().indexOf(featureName);
-            if (index >= 0) {
-                return new Field(writer.getLayout().getGroup().features().get(index), writer, index);
+        for (int groupIndex = 0; groupIndex < layouts.size(); groupIndex++) {
+            GroupLayout layout = layouts.get(groupIndex);
+            int index = layout.indexOf(featureName);
+            if (index < 0) {
+                continue;
             }
+            Feature feature = layout.getFeatures().get(index);
+            if (mode == Mode.UPDATE) {
+                return new Field(feature, value -> addUpdatedValue(layout, feature, value));
+            }
+            GroupWriter writer = writers.get(groupIndex);
+            return new Field(feature, value -> writer.setValue(index, value));
         }
-        throw invalidArgument(
-                "feature '%.300s' is not in the %s groups %s",
-                featureName,
-                scope,
-                writers.stream()
-                        .map(writer -> writer.getLayout().getGroup().name())
-                        .toList());
+        throw invalidArgument("feature '%.300s' is not in the %s groups %s", featureName, scope,
+                layouts.stream().map(layout -> layout.getGroup().name()).toList());
     }
 
-    /** Ends the current row. A nullable feature that was not set is null. */
-    public void finishRow(long entityId) {
-        writes.add(new EntityWrite(
-                entityId, writers.stream().map(GroupWriter::finish).toList()));
+    private void addUpdatedValue(GroupLayout layout, Feature feature, FeatureValue value) {
+        ApiLimits.checkCount("the update", ++updatedValueCount, ApiLimits.MAX_UPDATED_VALUE_COUNT);
+        updatedValues.computeIfAbsent(layout, _ -> new HashMap<>()).put(feature.name(), value);
+    }
+
+    /** Ends the current row. A write sets each nullable feature that the row has not named to null. */
+    public void finishRow(long entityId, long eventTimeMillis) {
+        if (mode == Mode.UPDATE) {
+            events.add(new EntityUpdate(entityId, updatedValues, eventTimeMillis));
+            updatedValues = new HashMap<>();
+        } else {
+            events.add(new EntityWrite(entityId, writers.stream().map(GroupWriter::finish).toList(), eventTimeMillis, ttlSecondsByGroup));
+        }
     }
 
     /** Returns {@code error} with the index of the current row added. */
     public TrimfanException addRowIndex(TrimfanException error) {
         return new TrimfanException(
-                error.getCode(), error, "row %d: %s; nothing was written", writes.size(), error.getMessage());
+                error.getCode(), error, "row %d: %s; nothing was written", events.size(), error.getMessage());
     }
 
-    Scope getScope() {
-        return scope;
-    }
-
-    List<EntityWrite> getWrites() {
-        return writes;
+    public EventBatch toEventBatch() {
+        return new EventBatch(scope, events);
     }
 }

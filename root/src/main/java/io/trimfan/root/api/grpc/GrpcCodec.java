@@ -1,5 +1,7 @@
 package io.trimfan.root.api.grpc;
 
+import io.trimfan.root.api.call.BatchResult;
+import io.trimfan.api.v1.SkippedRow;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.primitives.Ints;
@@ -26,7 +28,7 @@ import io.trimfan.root.api.call.ApiCodec;
 import io.trimfan.root.api.call.ApiError;
 import io.trimfan.root.api.call.ApiMethod;
 import io.trimfan.root.api.call.Compression;
-import io.trimfan.root.api.call.DeleteBatch;
+import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.FeatureResolver;
 import io.trimfan.root.api.call.ScoreArguments;
 import io.trimfan.root.api.call.WriteBatch;
@@ -120,29 +122,32 @@ public enum GrpcCodec implements ApiCodec {
     }
 
     @Override
-    public WriteBatch decodeWriteRequest(byte[] body, Catalog catalog) {
+    public EventBatch decodeWriteRequest(byte[] body, Catalog catalog, WriteBatch.Mode mode) {
         return parseMessage(
-                body, (bytes, offset, length) -> WriteProtobufReader.readWriteRequest(bytes, offset, length, catalog));
+                body, (bytes, offset, length) -> WriteProtobufReader.readWriteRequest(bytes, offset, length, catalog, mode));
     }
 
     @Override
-    public HttpData encodeWriteResponse(long[] revisions) {
+    public HttpData encodeWriteResponse(BatchResult result) {
         return frameMessage(WriteFeaturesResponse.newBuilder()
-                .addAllRevisions(Longs.asList(revisions))
+                .addAllRevisions(result.listRevisions()).addAllSkipped(listSkippedRows(result))
                 .build());
     }
 
     @Override
-    public DeleteBatch decodeDeleteRequest(byte[] body) {
+    public EventBatch decodeDeleteRequest(byte[] body) {
         return parseMessage(body, WriteProtobufReader::readDeleteRequest);
     }
 
     @Override
-    public HttpData encodeDeleteResponse(int deletedCount) {
+    public HttpData encodeDeleteResponse(BatchResult result) {
         return frameMessage(DeleteEntitiesResponse.newBuilder()
-                .setDeletedCount(deletedCount)
-                .build());
-    }
+                .setDeletedCount(result.countDeletedEntities()).addAllSkipped(listSkippedRows(result)).build());
+}
+
+private static List<SkippedRow> listSkippedRows(BatchResult result) {
+return result.listSkippedRows().stream().map(row -> SkippedRow.newBuilder().setIndex(row.index()).setId(row.id()).setReason(row.reason()).build()).toList();
+}
 
     @Override
     public HttpResponse toResponse(HttpData content) {

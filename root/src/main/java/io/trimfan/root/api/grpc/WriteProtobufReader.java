@@ -1,5 +1,12 @@
 package io.trimfan.root.api.grpc;
 
+import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
+import io.trimfan.core.value.EventTimes;
+import io.trimfan.store.EntityDeletion;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import io.trimfan.core.catalog.Feature;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
@@ -18,7 +25,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.column.Column;
 import io.trimfan.root.api.call.ApiLimits;
-import io.trimfan.root.api.call.DeleteBatch;
+import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.WriteBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,22 +46,30 @@ final class WriteProtobufReader {
     private static final int UNPACKED_ID = (WriteFeaturesRequest.IDS_FIELD_NUMBER << 3) | WIRETYPE_FIXED64;
     private static final int PACKED_IDS = (WriteFeaturesRequest.IDS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int FEATURE = (WriteFeaturesRequest.FEATURES_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
-    private static final Parser<DeleteEntitiesRequest> DELETE_PARSER =
+    private static final int EVENT_TIME = (WriteFeaturesRequest.EVENT_TIME_MS_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
+private static final int UNPACKED_ROW_TIME = (WriteFeaturesRequest.EVENT_TIMES_MS_FIELD_NUMBER << 3) | WIRETYPE_FIXED64;
+private static final int PACKED_ROW_TIMES = (WriteFeaturesRequest.EVENT_TIMES_MS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
+private static final int TTL = (WriteFeaturesRequest.TTL_S_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
+private static final Parser<DeleteEntitiesRequest> DELETE_PARSER =
             DiscardUnknownFieldsParser.wrap(DeleteEntitiesRequest.parser());
 
     private WriteProtobufReader() {}
 
-    static DeleteBatch readDeleteRequest(byte[] bytes, int offset, int length) throws IOException {
+    static EventBatch readDeleteRequest(byte[] bytes, int offset, int length) throws IOException {
         DeleteEntitiesRequest request = DELETE_PARSER.parseFrom(bytes, offset, length);
         ApiLimits.checkCount("ids", request.getIdsCount(), ApiLimits.MAX_ENTITY_COUNT);
-        return new DeleteBatch(toScope(request.getScopeValue()), Longs.toArray(request.getIdsList()));
+        long[] eventTimes = resolveEventTimes(request.hasEventTimeMs() ? request.getEventTimeMs() : null, Longs.toArray(request.getEventTimesMsList()), request.getIdsCount());
+return new EventBatch(toScope(request.getScopeValue()), IntStream.range(0, eventTimes.length).mapToObj(index -> new EntityDeletion(request.getIds(index), eventTimes[index])).toList());
     }
 
     // Two passes, because a column can be decoded only after scope, groups and IDs, which may follow it.
-    static WriteBatch readWriteRequest(byte[] bytes, int offset, int length, Catalog catalog) throws IOException {
+    static EventBatch readWriteRequest(byte[] bytes, int offset, int length, Catalog catalog, WriteBatch.Mode mode) throws IOException {
         int scopeNumber = EntityScope.ENTITY_SCOPE_UNSPECIFIED_VALUE;
         List<String> groups = new ArrayList<>();
         ProtobufFields.IdList idList = new ProtobufFields.IdList("ids");
+ProtobufFields.IdList rowTimes = new ProtobufFields.IdList("event_times_ms");
+Long batchTime = null;
+Long ttlSeconds = null;
         CodedInputStream input = ProtobufFields.openMessage(bytes, offset, length);
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
             switch (tag) {
@@ -62,40 +77,61 @@ final class WriteProtobufReader {
                 case GROUP -> ProtobufFields.readName(input, "groups", groups);
                 case PACKED_IDS -> idList.readPackedIds(input);
                 case UNPACKED_ID -> idList.readUnpackedId(input);
+case EVENT_TIME -> batchTime = input.readInt64();
+case PACKED_ROW_TIMES -> rowTimes.readPackedIds(input);
+case UNPACKED_ROW_TIME -> rowTimes.readUnpackedId(input);
+case TTL -> ttlSeconds = input.readInt64();
                 default -> input.skipField(tag);
             }
         }
-        WriteBatch batch = new WriteBatch(catalog, toScope(scopeNumber), groups);
+        WriteBatch batch = new WriteBatch(catalog, toScope(scopeNumber), groups, mode, ttlSeconds);
         long[] ids = idList.copyIds();
-        addRows(batch, ids, readColumns(ProtobufFields.openMessage(bytes, offset, length), batch, ids.length));
-        return batch;
-    }
+        long[] eventTimes = resolveEventTimes(batchTime, rowTimes.copyIds(), ids.length);
+addRows(batch, ids, eventTimes, readColumns(ProtobufFields.openMessage(bytes, offset, length), batch, ids.length));
+        return batch.toEventBatch();
+}
+
+/** Returns the event time of each row. */
+private static long[] resolveEventTimes(@Nullable Long batchTime, long[] rowTimes, int rowCount) {
+if (rowTimes.length == 0) {
+long[] times = new long[rowCount];
+Arrays.fill(times, batchTime == null ? NO_EVENT_TIME : EventTimes.checkMillis(batchTime, "event_time_ms"));
+return times;
+}
+if (batchTime != null || rowTimes.length != rowCount) {
+throw invalidArgument("event_times_ms has %d elements, expected one for each of the %d IDs, and no event_time_ms", rowTimes.length, rowCount);
+}
+for (long time : rowTimes) {
+EventTimes.checkMillis(time, "an element of event_times_ms");
+}
+return rowTimes;
+}
 
     private static Map<WriteBatch.Field, Column> readColumns(CodedInputStream input, WriteBatch batch, int rowCount)
             throws IOException {
-        Map<WriteBatch.Field, ByteBuffer> serializedColumns = new LinkedHashMap<>();
+        Map<Feature, ByteBuffer> serializedColumns = new LinkedHashMap<>();
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
             if (tag == FEATURE) {
                 ProtobufFields.FeatureEntry entry = ProtobufFields.readFeatureEntry(input);
-                serializedColumns.put(batch.getField(entry.name()), entry.column());
+                serializedColumns.put(batch.getField(entry.name()).feature(), entry.column());
             } else {
                 input.skipField(tag);
             }
         }
         Map<WriteBatch.Field, Column> columns = new LinkedHashMap<>();
-        for (Map.Entry<WriteBatch.Field, ByteBuffer> entry : serializedColumns.entrySet()) {
-            columns.put(entry.getKey(), ColumnDecoder.readColumn(entry.getKey().feature(), entry.getValue(), rowCount));
+        for (Map.Entry<Feature, ByteBuffer> entry : serializedColumns.entrySet()) {
+            columns.put(batch.getField(entry.getKey().name()), ColumnDecoder.readColumn(entry.getKey(), entry.getValue(), rowCount));
         }
         return columns;
     }
 
-    private static void addRows(WriteBatch batch, long[] ids, Map<WriteBatch.Field, Column> columns) {
+    private static void addRows(WriteBatch batch, long[] ids, long[] eventTimes, Map<WriteBatch.Field, Column> columns) {
         try {
             for (int row = 0; row < ids.length; row++) {
                 for (Map.Entry<WriteBatch.Field, Column> entry : columns.entrySet()) {
                     entry.getKey().setValue(entry.getValue().getValue(row));
                 }
-                batch.finishRow(ids[row]);
+                batch.finishRow(ids[row], eventTimes[row]);
             }
         } catch (TrimfanException e) {
             throw batch.addRowIndex(e);

@@ -1,5 +1,8 @@
 package io.trimfan.root.api.json;
 
+import io.trimfan.root.api.call.BatchResult;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpResponse;
@@ -15,7 +18,7 @@ import io.trimfan.root.api.call.ApiCodec;
 import io.trimfan.root.api.call.ApiError;
 import io.trimfan.root.api.call.ApiMethod;
 import io.trimfan.root.api.call.Compression;
-import io.trimfan.root.api.call.DeleteBatch;
+import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.FeatureResolver;
 import io.trimfan.root.api.call.ScoreArguments;
 import io.trimfan.root.api.call.WriteBatch;
@@ -70,25 +73,33 @@ public enum JsonCodec implements ApiCodec {
     }
 
     @Override
-    public WriteBatch decodeWriteRequest(byte[] body, Catalog catalog) {
-        return new WriteJsonReader().readWriteRequest(body, catalog);
+    public EventBatch decodeWriteRequest(byte[] body, Catalog catalog, WriteBatch.Mode mode) {
+        return new WriteJsonReader().readWriteRequest(body, catalog, mode);
     }
 
     @Override
-    public HttpData encodeWriteResponse(long[] revisions) {
-        return toContent(Map.of(
-                "revisions", Arrays.stream(revisions).mapToObj(Long::toString).toList()));
+    public HttpData encodeWriteResponse(BatchResult result) {
+        ObjectNode response = Json.MAPPER.createObjectNode();
+ArrayNode revisions = response.putArray("revisions");
+result.listRevisions().forEach(revision -> revisions.add(revision == BatchResult.NO_REVISION ? null : revision.toString()));
+return encodeWithSkippedRows(response, result);
     }
 
     @Override
-    public DeleteBatch decodeDeleteRequest(byte[] body) {
+    public EventBatch decodeDeleteRequest(byte[] body) {
         return new WriteJsonReader().readDeleteRequest(body);
     }
 
     @Override
-    public HttpData encodeDeleteResponse(int deletedCount) {
-        return toContent(Map.of("deleted_count", deletedCount));
-    }
+    public HttpData encodeDeleteResponse(BatchResult result) {
+        return encodeWithSkippedRows(Json.MAPPER.createObjectNode().put("deleted_count", result.countDeletedEntities()), result);
+}
+
+private static HttpData encodeWithSkippedRows(ObjectNode response, BatchResult result) {
+ArrayNode skipped = response.putArray("skipped");
+result.listSkippedRows().forEach(row -> skipped.addObject().put("index", row.index()).put("id", Long.toString(row.id())).put("reason", row.reason()));
+return toContent(response);
+}
 
     @Override
     public HttpResponse toResponse(HttpData content) {

@@ -1,5 +1,9 @@
 package io.trimfan.root.api.json;
 
+import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
+import io.trimfan.core.value.EventTimes;
+import io.trimfan.store.EntityDeletion;
+import java.util.Arrays;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -8,76 +12,91 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.value.ValueJson;
 import io.trimfan.root.api.call.ApiLimits;
-import io.trimfan.root.api.call.DeleteBatch;
+import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.WriteBatch;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the JSON body of one write or deletion. */
+/** Reads the JSON body of one write, update or deletion. */
 final class WriteJsonReader {
-    private @Nullable Scope scope;
+    private static final String EVENT_TIME_KEY = "event_time_ms";
+
+private @Nullable Scope scope;
     private List<String> groups = List.of();
     private long @Nullable [] ids;
     private boolean hasRows;
-    private @Nullable Long rowId;
+    private long eventTimeMillis = NO_EVENT_TIME;
+private @Nullable Long ttlSeconds;
+private @Nullable Long rowId;
+private long rowEventTimeMillis;
 
     // Two passes, because the rows can be decoded only after scope and groups, which may follow them.
-    WriteBatch readWriteRequest(byte[] body, Catalog catalog) {
+    EventBatch readWriteRequest(byte[] body, Catalog catalog, WriteBatch.Mode mode) {
         JsonFields.readDocument(body, (key, parser) -> {
             switch (key) {
                 case "scope" -> scope = readScope(parser);
                 case "groups" -> groups = JsonFields.readNames(parser, key);
-                case "rows" -> {
+                case EVENT_TIME_KEY -> eventTimeMillis = readEventTime(parser);
+case "ttl_s" -> ttlSeconds = JsonFields.readLong(parser, key);
+case "rows" -> {
                     hasRows = true;
                     parser.skipChildren();
                 }
-                default -> throw JsonFields.createUnknownKeyError(key, "scope", "groups", "rows");
+                default -> throw JsonFields.createUnknownKeyError(key, "scope", "groups", "rows", EVENT_TIME_KEY, "ttl_s");
             }
         });
         if (scope == null || !hasRows) {
             throw invalidArgument("the keys 'scope' and 'rows' are required");
         }
-        WriteBatch batch = new WriteBatch(catalog, scope, groups);
+        WriteBatch batch = new WriteBatch(catalog, scope, groups, mode, ttlSeconds);
         JsonFields.readDocument(body, (key, parser) -> {
             if (key.equals("rows")) {
-                JsonFields.readArray(parser, key, ApiLimits.MAX_ENTITY_COUNT, () -> readRow(parser, batch));
+                JsonFields.readArray(parser, key, ApiLimits.MAX_ENTITY_COUNT, () -> readRow(parser, batch, catalog));
             } else {
                 parser.skipChildren();
             }
         });
-        return batch;
+        return batch.toEventBatch();
     }
 
-    DeleteBatch readDeleteRequest(byte[] body) {
+    EventBatch readDeleteRequest(byte[] body) {
         JsonFields.readDocument(body, (key, parser) -> {
             switch (key) {
                 case "scope" -> scope = readScope(parser);
-                case "ids" -> ids = JsonFields.readEntityIds(parser, key);
-                default -> throw JsonFields.createUnknownKeyError(key, "scope", "ids");
+                case EVENT_TIME_KEY -> eventTimeMillis = readEventTime(parser);
+case "ids" -> ids = JsonFields.readEntityIds(parser, key);
+                default -> throw JsonFields.createUnknownKeyError(key, "scope", "ids", EVENT_TIME_KEY);
             }
         });
-        return new DeleteBatch(JsonFields.requireField(scope, "scope"), JsonFields.requireField(ids, "ids"));
+        return new EventBatch(JsonFields.requireField(scope, "scope"), Arrays.stream(JsonFields.requireField(ids, "ids")).mapToObj(id -> new EntityDeletion(id, eventTimeMillis)).toList());
     }
 
-    private void readRow(JsonParser parser, WriteBatch batch) throws IOException {
-        rowId = null;
+    private void readRow(JsonParser parser, WriteBatch batch, Catalog catalog) throws IOException {
+rowId = null;
+rowEventTimeMillis = eventTimeMillis;
         try {
             JsonFields.readObject(parser, "the row", (key, _) -> {
                 if (key.equals("id")) {
                     rowId = ValueJson.readEntityId(parser, key);
+} else if (key.equals(EVENT_TIME_KEY) && catalog.findFeature(key) == null) {
+rowEventTimeMillis = readEventTime(parser);
                 } else {
                     WriteBatch.Field field = batch.getField(key);
                     field.setValue(ValueJson.readValue(parser, field.feature()));
                 }
             });
-            batch.finishRow(JsonFields.requireField(rowId, "id"));
+            batch.finishRow(JsonFields.requireField(rowId, "id"), rowEventTimeMillis);
         } catch (TrimfanException e) {
             throw batch.addRowIndex(e);
         }
     }
 
-    private static Scope readScope(JsonParser parser) throws IOException {
+    private static long readEventTime(JsonParser parser) throws IOException {
+return EventTimes.checkMillis(JsonFields.readLong(parser, EVENT_TIME_KEY), EVENT_TIME_KEY);
+}
+
+private static Scope readScope(JsonParser parser) throws IOException {
         String name = JsonFields.readString(parser, "scope");
         return switch (name) {
             case "user" -> Scope.USER;

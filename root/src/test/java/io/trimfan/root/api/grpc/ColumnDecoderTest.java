@@ -1,5 +1,6 @@
 package io.trimfan.root.api.grpc;
 
+import io.trimfan.root.api.call.WriteBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,7 +66,7 @@ class ColumnDecoderTest {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        assertThatThrownBy(() -> GrpcCodec.INSTANCE.decodeWriteRequest(body, catalog))
+        assertThatThrownBy(() -> GrpcCodec.INSTANCE.decodeWriteRequest(body, catalog, WriteBatch.Mode.REPLACE))
                 .isInstanceOf(TrimfanException.class)
                 .hasMessageContaining("'" + name + "'");
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(3L * body.length);

@@ -1,0 +1,119 @@
+package io.trimfan.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
+import java.util.Map;
+import java.io.IOException;
+import java.nio.file.Path;
+import static io.trimfan.ingest.TestLoad.AGE;
+import static io.trimfan.ingest.TestLoad.CTR;
+import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.ingest.EventOptions.Nulls;
+import io.trimfan.ingest.EventOptions.Operation;
+import io.trimfan.store.change.ChangeOutcome;
+import java.time.Instant;
+import java.time.ZoneOffset;
+
+class EventLoadTest {
+    private final long timeMillis = System.currentTimeMillis() - 60_000;
+
+    @AutoClose
+    final TestLoad load = new TestLoad();
+
+    EventLoadTest() {
+        load.features = List.of(AGE, CTR);
+        load.events = new EventOptions(Operation.WRITE, "at", NO_EVENT_TIME, null, null);
+    }
+
+    @Test
+    void textTimesAreReadToTheMillisecond() throws IOException {
+        Instant time = Instant.ofEpochMilli(timeMillis);
+        List<Object> texts = List.of(timeMillis, time, time.atOffset(ZoneOffset.ofHours(9)).toString().replace('T', ' '));
+        for (int id = 0; id < texts.size(); id++) {
+            assertThat(load.loadText("id,age,ctr_7d,At\n%d,1,,%s".formatted(id, texts.get(id))).error()).isNull();
+            assertStoredEventTime(id);
+        }
+    }
+
+    @Test
+    void parquetTimestampNeedsATimeZone() throws Exception {
+        String query = "SELECT 1 AS id, 1 AS age, 0.5 AS ctr_7d, '%s'::%s AS \"at\"";
+        Instant time = Instant.ofEpochMilli(timeMillis);
+        assertThat(load.loadFile(load.writeParquet(query.formatted(time, "TIMESTAMP"), "zstd")).error()).contains("time zone");
+        assertThat(load.loadFile(load.writeParquet(query.formatted(time, "TIMESTAMPTZ"), "zstd")).error()).isNull();
+        assertStoredEventTime(1);
+    }
+
+    private void assertStoredEventTime(long id) throws IOException {
+        assertThat(load.loadText(formatRow(id, 2, timeMillis - 1)).outcomeCounts()).isEqualTo(Map.of(ChangeOutcome.STALE_EVENT, 1L));
+        assertThat(load.loadText(formatRow(id, 2, timeMillis)).writtenRowCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "ctr_7d":1                 | the row has no 'at'
+            "at":null                  | at is null
+            "at":-1                    | since the Unix epoch
+            "at":1800000000000000      | in the future
+            "at":"2020-01-01 10:00:00" | UTC offset
+            "at":[1]                   | at is an array
+            """)
+    void refusesInvalidEventTime(String field, String expectedMessage) throws IOException {
+        assertThat(load.loadText("{\"id\":1,\"age\":1," + field + "}").error()).contains(expectedMessage);
+        assertThat(load.fetchValues(1)).isNull();
+    }
+
+    @Test
+    void eventTimesDecideBetweenFilesWithoutOrder() throws IOException {
+        Path table = load.writeText("table/a", formatRow(1, 5, timeMillis)).getParent();
+        load.writeText("table/b", formatRow(1, 6, timeMillis));
+        assertThat(load.loadFile(table).error()).contains("id 1 has different values");
+
+        load.writeText("table/b", formatRow(1, 6, timeMillis - 1));
+        assertThat(load.loadFile(table).error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 5));
+    }
+
+    @Test
+    void updatesConflictOnlyOnTheSameFeature() throws IOException {
+        load.loadText(formatRow(1, 5, timeMillis));
+        load.events = new EventOptions(Operation.UPDATE, null, NO_EVENT_TIME, null, null);
+        Path table = load.writeText("table/a", "id,age\n1,6\n2,6").getParent();
+        load.writeText("table/b", "id,ctr_7d\n1,0.75");
+
+        assertThat(load.loadFile(table).outcomeCounts()).isEqualTo(Map.of(ChangeOutcome.APPLIED_TO_EXISTING, 2L, ChangeOutcome.NOTHING_TO_UPDATE, 1L));
+        assertThat(load.fetchValues(1)).isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 6), "ctr_7d", FeatureValue.ofDoubles(CTR, 0.75)));
+        assertThat(load.fetchValues(2)).isNull();
+
+        load.writeText("table/c", "id,age\n1,7");
+        assertThat(load.loadFile(table).error()).contains("id 1 has different values");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,age,ctr_7d\n1,6,", "{\"id\":1,\"age\":6,\"ctr_7d\":NaN}", "SELECT 1 AS id, 6 AS age, NULL::FLOAT AS ctr_7d"})
+    void nullInUpdateRequiresDecision(String content) throws Exception {
+        load.loadText(formatRow(1, 5, timeMillis));
+        Path file = content.startsWith("SELECT") ? load.writeParquet(content, "zstd") : load.writeText("update", content);
+        load.events = new EventOptions(Operation.UPDATE, null, NO_EVENT_TIME, null, null);
+        assertThat(load.loadFile(file).error()).contains("'ctr_7d' is null", "--nulls");
+
+        load.events = new EventOptions(Operation.UPDATE, null, NO_EVENT_TIME, null, Nulls.SKIP);
+        load.loadFile(file);
+        assertThat(load.fetchValues(1)).isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 6), "ctr_7d", FeatureValue.ofDoubles(CTR, 0.25)));
+
+        load.events = new EventOptions(Operation.UPDATE, null, NO_EVENT_TIME, null, Nulls.SET);
+        load.loadFile(file);
+        assertThat(load.fetchValues(1)).containsEntry("ctr_7d", FeatureValue.NULL);
+    }
+
+    private static String formatRow(long id, int age, long eventTimeMillis) {
+        return "{\"id\":%d,\"age\":%d,\"ctr_7d\":0.25,\"at\":%d}".formatted(id, age, eventTimeMillis);
+    }
+}
