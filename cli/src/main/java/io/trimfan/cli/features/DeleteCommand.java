@@ -5,7 +5,8 @@ import java.util.TreeMap;
 import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
-import static io.trimfan.store.StoreFutures.awaitResult;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+
 import io.trimfan.cli.OutputOption;
 import io.trimfan.store.FeatureStore;
 import java.util.Arrays;
