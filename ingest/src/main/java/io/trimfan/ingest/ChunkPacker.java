@@ -1,19 +1,18 @@
 package io.trimfan.ingest;
 
-import io.trimfan.core.value.EventTimes;
-import io.trimfan.ingest.EventOptions.Operation;
-import io.trimfan.ingest.EventOptions.Nulls;
-import io.trimfan.ingest.EventBuilder.Target;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.ingest.LoadSchema.ID_SLOT;
 
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.ValueType;
-import io.trimfan.core.row.GroupWriter;
-import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.value.ElementCodec;
+import io.trimfan.core.value.EventTimes;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.core.value.ValueJson;
+import io.trimfan.ingest.EventBuilder.Target;
+import io.trimfan.ingest.EventOptions.Nulls;
+import io.trimfan.ingest.EventOptions.Operation;
 import io.trimfan.ingest.file.FeatureFileReader.Chunk;
 import io.trimfan.ingest.file.RowError;
 import io.trimfan.ingest.file.RowSink;
@@ -34,24 +33,24 @@ final class ChunkPacker implements RowSink {
 
     private final LoadSchema schema;
     private final List<String> slotNames;
-private final EventOptions options;
-private final EventBuilder builder;
+    private final EventOptions options;
+    private final EventBuilder builder;
     private final int[] lastRowNumberBySlot;
     private final List<EntityEvent> events = new ArrayList<>();
     private final List<InvalidRow> invalidRows = new ArrayList<>();
     private final List<String> skippedKeys = new ArrayList<>();
     private int rowNumber = 1;
     private long entityId;
-private long eventTimeMillis;
+    private long eventTimeMillis;
 
     private ChunkPacker(LoadSchema schema) {
         this.schema = schema;
         slotNames = schema.getSlotNames();
-options = schema.getEventOptions();
-builder = EventBuilder.of(schema);
-eventTimeMillis = options.timeMillis();
-lastRowNumberBySlot = new int[slotNames.size()];
-}
+        options = schema.getEventOptions();
+        builder = EventBuilder.of(schema);
+        eventTimeMillis = options.timeMillis();
+        lastRowNumberBySlot = new int[slotNames.size()];
+    }
 
     static PackedChunk packChunk(LoadSchema schema, Chunk chunk) {
         ChunkPacker packer = new ChunkPacker(schema);
@@ -61,51 +60,53 @@ lastRowNumberBySlot = new int[slotNames.size()];
 
     @Override
     public boolean isNullable(int slot) {
-return schema.isFeature(slot) && schema.getFeature(slot).nullable();
-}
+        return schema.isFeature(slot) && schema.getFeature(slot).nullable();
+    }
 
-@Override
-public boolean isNullByDefault(int slot) {
-return options.operation() == Operation.WRITE && isNullable(slot);
-}
+    @Override
+    public boolean isNullByDefault(int slot) {
+        return options.operation() == Operation.WRITE && isNullable(slot);
+    }
 
-@Override
-public void setNull(int slot) {
-if (options.operation() == Operation.UPDATE && schema.isFeature(slot)) {
-if (options.nulls() == null) {
-throw invalidArgument("'%s' is null; pass --nulls=skip to keep the stored value, or --nulls=set to store null", slotNames.get(slot));
-}
-if (options.nulls() == Nulls.SKIP) {
-return;
-}
-}
-Target target = claimFeature(slot, "null");
-target.writer().setNull(target.featureIndex());
-}
+    @Override
+    public void setNull(int slot) {
+        if (options.operation() == Operation.UPDATE && schema.isFeature(slot)) {
+            if (options.nulls() == null) {
+                throw invalidArgument(
+                        "'%s' is null; pass --nulls=skip to keep the stored value, or --nulls=set to store null",
+                        slotNames.get(slot));
+            }
+            if (options.nulls() == Nulls.SKIP) {
+                return;
+            }
+        }
+        Target target = claimFeature(slot, "null");
+        target.writer().setNull(target.featureIndex());
+    }
 
-@Override
-public void setLong(int slot, long value) {
-if (slot == ID_SLOT) {
-claimSlot(slot);
-entityId = value;
-} else if (schema.isEventTime(slot)) {
-claimSlot(slot);
-eventTimeMillis = EventTimes.checkMillis(value, slotNames.get(slot));
-} else {
-Target target = claimFeature(slot, "an integer");
-target.writer().setLong(target.featureIndex(), value);
-}
-}
+    @Override
+    public void setLong(int slot, long value) {
+        if (slot == ID_SLOT) {
+            claimSlot(slot);
+            entityId = value;
+        } else if (schema.isEventTime(slot)) {
+            claimSlot(slot);
+            eventTimeMillis = EventTimes.checkMillis(value, slotNames.get(slot));
+        } else {
+            Target target = claimFeature(slot, "an integer");
+            target.writer().setLong(target.featureIndex(), value);
+        }
+    }
 
-@Override
-public void setDouble(int slot, double value) {
-if (options.operation() == Operation.UPDATE && Double.isNaN(value)) {
-setNull(slot);
-} else {
-Target target = claimFeature(slot, "a floating-point number");
-target.writer().setDouble(target.featureIndex(), value);
-}
-}
+    @Override
+    public void setDouble(int slot, double value) {
+        if (options.operation() == Operation.UPDATE && Double.isNaN(value)) {
+            setNull(slot);
+        } else {
+            Target target = claimFeature(slot, "a floating-point number");
+            target.writer().setDouble(target.featureIndex(), value);
+        }
+    }
 
     @Override
     public void checkPrecision(int slot, double value, ValueType sourceType) {
@@ -119,12 +120,12 @@ target.writer().setDouble(target.featureIndex(), value);
         if (slot == ID_SLOT) {
             setLong(slot, ValueJson.parseEntityId(text, slotNames.get(ID_SLOT)));
         } else if (schema.isEventTime(slot)) {
-setLong(slot, EventTimes.parseMillis(text, slotNames.get(slot)));
-} else if (options.operation() == Operation.UPDATE && text.equalsIgnoreCase("NaN")) {
-setNull(slot);
-} else if (!schema.getFeature(slot).isString()) {
+            setLong(slot, EventTimes.parseMillis(text, slotNames.get(slot)));
+        } else if (options.operation() == Operation.UPDATE && text.equalsIgnoreCase("NaN")) {
+            setNull(slot);
+        } else if (!schema.getFeature(slot).isString()) {
             Target target = claimFeature(slot, "text");
-target.writer().setText(target.featureIndex(), text);
+            target.writer().setText(target.featureIndex(), text);
         } else if (text.equals("NaN")) {
             setNull(slot); // Python writes a missing value of any pandas column as a bare NaN.
         } else {
@@ -142,20 +143,20 @@ target.writer().setText(target.featureIndex(), text);
                     slotNames.get(slot), text);
         } else {
             Target target = claimFeature(slot, "a string");
-target.writer().setText(target.featureIndex(), text);
+            target.writer().setText(target.featureIndex(), text);
         }
     }
 
     @Override
     public void setLongs(int slot, long[] values) {
         Target target = claimFeature(slot, "an array");
-target.writer().setLongs(target.featureIndex(), values, 0, values.length);
+        target.writer().setLongs(target.featureIndex(), values, 0, values.length);
     }
 
     @Override
     public void setDoubles(int slot, double[] values) {
         Target target = claimFeature(slot, "an array");
-target.writer().setDoubles(target.featureIndex(), values, 0, values.length);
+        target.writer().setDoubles(target.featureIndex(), values, 0, values.length);
     }
 
     @Override
@@ -169,10 +170,9 @@ target.writer().setDoubles(target.featureIndex(), values, 0, values.length);
     }
 
     /** Marks a feature as set in the current row, and returns where its value goes. */
-private Target claimFeature(int slot, String valueDescription) {
-if (!schema.isFeature(slot)) {
-            throw invalidArgument(
-                    "%s is %s, expected a signed 64-bit integer", slotNames.get(slot), valueDescription);
+    private Target claimFeature(int slot, String valueDescription) {
+        if (!schema.isFeature(slot)) {
+            throw invalidArgument("%s is %s, expected a signed 64-bit integer", slotNames.get(slot), valueDescription);
         }
         claimSlot(slot);
         return builder.claimTarget(slot);
@@ -194,7 +194,7 @@ if (!schema.isFeature(slot)) {
     private void checkGroupsNamed() {
         int startSlot = ID_SLOT + 1;
         for (GroupLayout layout : schema.getLayouts()) {
-int endSlot = startSlot + layout.getFeatures().size();
+            int endSlot = startSlot + layout.getFeatures().size();
             if (Arrays.stream(lastRowNumberBySlot, startSlot, endSlot).noneMatch(number -> number == rowNumber)) {
                 for (String key : skippedKeys) {
                     Feature feature = schema.findFeature(key);
@@ -202,9 +202,7 @@ int endSlot = startSlot + layout.getFeatures().size();
                         throw invalidArgument(
                                 "the row has '%s' of group '%s', but no feature of group '%s', which it would set to null;"
                                         + " correct --group, or give one of that group's features an explicit null",
-                                key,
-                                feature.group(),
-                                layout.getGroup().name());
+                                key, feature.group(), layout.getGroup().name());
                     }
                 }
             }
@@ -214,23 +212,23 @@ int endSlot = startSlot + layout.getFeatures().size();
 
     @Override
     public void finishRow() {
-checkClaimed(ID_SLOT);
-if (options.timeColumn() != null) {
-checkClaimed(slotNames.size() - 1);
-}
-if (!skippedKeys.isEmpty() && options.operation() == Operation.WRITE) {
-checkGroupsNamed();
-}
-skippedKeys.clear();
-events.add(builder.finishEvent(entityId, eventTimeMillis));
-rowNumber++;
-}
+        checkClaimed(ID_SLOT);
+        if (options.timeColumn() != null) {
+            checkClaimed(slotNames.size() - 1);
+        }
+        if (!skippedKeys.isEmpty() && options.operation() == Operation.WRITE) {
+            checkGroupsNamed();
+        }
+        skippedKeys.clear();
+        events.add(builder.finishEvent(entityId, eventTimeMillis));
+        rowNumber++;
+    }
 
-private void checkClaimed(int slot) {
-if (lastRowNumberBySlot[slot] != rowNumber) {
-throw invalidArgument("the row has no '%s'", slotNames.get(slot));
-}
-}
+    private void checkClaimed(int slot) {
+        if (lastRowNumberBySlot[slot] != rowNumber) {
+            throw invalidArgument("the row has no '%s'", slotNames.get(slot));
+        }
+    }
 
     @Override
     public void rejectRow(RowError error) {

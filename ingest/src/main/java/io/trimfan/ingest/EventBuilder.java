@@ -1,20 +1,18 @@
 package io.trimfan.ingest;
 
-import static io.trimfan.core.TrimfanException.invalidArgument;
-import io.trimfan.store.EntityEvent;
-import io.trimfan.store.EntityUpdate;
-import io.trimfan.store.EntityDeletion;
-import org.jspecify.annotations.Nullable;
 import static io.trimfan.ingest.LoadSchema.ID_SLOT;
-import io.trimfan.store.EntityWrite;
+
 import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupWriter;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.store.EntityDeletion;
+import io.trimfan.store.EntityEvent;
+import io.trimfan.store.EntityUpdate;
+import io.trimfan.store.EntityWrite;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +91,10 @@ sealed interface EventBuilder {
         public Target claimTarget(int slot) {
             Target target = targetBySlot.computeIfAbsent(slot, _ -> {
                 Feature feature = schema.getFeature(slot);
-                return new Target(new GroupWriter(GroupLayout.of(new FeatureGroup(feature.scope(), feature.group(), List.of(feature)))), 0);
+                return new Target(
+                        new GroupWriter(
+                                GroupLayout.of(new FeatureGroup(feature.scope(), feature.group(), List.of(feature)))),
+                        0);
             });
             claimedWriters.put(slot, target.writer());
             return target;
@@ -102,7 +103,9 @@ sealed interface EventBuilder {
         @Override
         public EntityEvent finishEvent(long id, long eventTimeMillis) {
             Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup = new HashMap<>();
-            claimedWriters.forEach((slot, writer) -> valuesByGroup.computeIfAbsent(schema.getLayout(slot), _ -> new HashMap<>()).putAll(writer.finish().toValues()));
+            claimedWriters.forEach((slot, writer) -> valuesByGroup
+                    .computeIfAbsent(schema.getLayout(slot), _ -> new HashMap<>())
+                    .putAll(writer.finish().toValues()));
             claimedWriters.clear();
             return new EntityUpdate(id, valuesByGroup, eventTimeMillis);
         }

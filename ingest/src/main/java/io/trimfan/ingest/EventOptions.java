@@ -2,6 +2,7 @@ package io.trimfan.ingest;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +13,26 @@ import org.jspecify.annotations.Nullable;
  * @param ttlSeconds null for the catalog's default
  * @param nulls null to refuse a null in an update
  */
-public record EventOptions(Operation operation, @Nullable String timeColumn, long timeMillis, @Nullable Long ttlSeconds, @Nullable Nulls nulls) {
+public record EventOptions(
+        Operation operation,
+        @Nullable String timeColumn,
+        long timeMillis,
+        @Nullable Long ttlSeconds,
+        @Nullable Nulls nulls) {
     public static final EventOptions DEFAULT = new EventOptions(Operation.WRITE, null, NO_EVENT_TIME, null, null);
 
     /** The kind of change. */
-    public enum Operation { WRITE, UPDATE, DELETE }
+    public enum Operation {
+        WRITE,
+        UPDATE,
+        DELETE
+    }
 
     /** What a null means in an update. A table has one also where an event did not mention a feature. */
-    public enum Nulls { SET, SKIP }
+    public enum Nulls {
+        SET,
+        SKIP
+    }
 
     public EventOptions {
         if (timeColumn != null && timeMillis != NO_EVENT_TIME) {

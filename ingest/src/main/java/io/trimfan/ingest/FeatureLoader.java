@@ -1,8 +1,5 @@
 package io.trimfan.ingest;
 
-import io.trimfan.store.change.ChangeOutcome;
-import java.util.Map;
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
@@ -11,18 +8,21 @@ import io.trimfan.ingest.file.InputFile;
 import io.trimfan.store.BulkWriter;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.change.ChangeOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Streams files into a store, in file order. A load that stops has written exactly the valid rows before that point. */
 public final class FeatureLoader {
     private final LoadOptions options;
     private final LoadSchema schema;
-private final OutcomeCounts outcomes = new OutcomeCounts();
+    private final OutcomeCounts outcomes = new OutcomeCounts();
     private final @Nullable BulkWriter writer;
 
     private FeatureLoader(Catalog catalog, LoadOptions options, @Nullable FeatureStore store) {
@@ -54,7 +54,7 @@ private final OutcomeCounts outcomes = new OutcomeCounts();
         } catch (TrimfanException e) {
             errors.add(String.valueOf(e.getMessage()));
         }
-        
+
         long unconfirmedRowCount = 0;
         if (writer != null) {
             try {
@@ -69,7 +69,8 @@ private final OutcomeCounts outcomes = new OutcomeCounts();
                         .map(layout -> layout.getGroup().name())
                         .toList(),
                 pipeline.getValidRowCount(),
-                countRows(outcome -> !outcome.isSkipped()), outcomes.awaitCounts(),
+                countRows(outcome -> !outcome.isSkipped()),
+                outcomes.awaitCounts(),
                 unconfirmedRowCount,
                 pipeline.getInvalidRowCount(),
                 pipeline.getCompletedFileCount(),
@@ -80,10 +81,13 @@ private final OutcomeCounts outcomes = new OutcomeCounts();
     }
 
     private long countRows(Predicate<ChangeOutcome> filter) {
-return outcomes.awaitCounts().entrySet().stream().filter(entry -> filter.test(entry.getKey())).mapToLong(Map.Entry::getValue).sum();
-}
+        return outcomes.awaitCounts().entrySet().stream()
+                .filter(entry -> filter.test(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
 
-/** Reads the files once without writing, so that a conflict leaves the store unchanged. */
+    /** Reads the files once without writing, so that a conflict leaves the store unchanged. */
     private void checkNoConflict(List<InputFile> files) throws IOException {
         try (ConflictCheck check = new ConflictCheck(files)) {
             new RowPipeline(options, schema, LoadListener.NONE, check::addRows)

@@ -14,7 +14,12 @@ import java.util.List;
  * @param maxErrorCount how many invalid rows are skipped; the next one stops the load
  */
 public record LoadOptions(
-        Scope scope, List<String> groupNames, ReadOptions readOptions, boolean ignoreUnknownKeys, long maxErrorCount, EventOptions events) {
+        Scope scope,
+        List<String> groupNames,
+        ReadOptions readOptions,
+        boolean ignoreUnknownKeys,
+        long maxErrorCount,
+        EventOptions events) {
     public LoadOptions {
         if (!scope.isStored()) {
             throw invalidArgument("--scope is %s, expected user or candidate", scope);

@@ -1,7 +1,5 @@
 package io.trimfan.ingest;
 
-import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.ingest.EventOptions.Operation;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.ingest.file.ColumnResolver.normalizeName;
 
@@ -9,7 +7,9 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.ingest.EventOptions.Operation;
 import io.trimfan.ingest.file.ColumnResolver;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,16 +27,16 @@ import org.jspecify.annotations.Nullable;
 final class LoadSchema implements ColumnResolver {
     static final int ID_SLOT = 0;
     private static final int NO_SLOT = Integer.MIN_VALUE;
-private static final int MAX_REPORTED_NAMES = 20;
+    private static final int MAX_REPORTED_NAMES = 20;
 
     private record FeatureSlot(Feature feature, GroupLayout layout) {}
 
-private final Catalog catalog;
-private final List<FeatureSlot> featureSlots = new ArrayList<>();
+    private final Catalog catalog;
+    private final List<FeatureSlot> featureSlots = new ArrayList<>();
     private final LoadOptions options;
     private final List<GroupLayout> layouts;
-private final Map<String, Long> ttlSecondsByGroup;
-private final int eventTimeSlot;
+    private final Map<String, Long> ttlSecondsByGroup;
+    private final int eventTimeSlot;
     private final List<String> slotNames = new ArrayList<>();
     private final Map<String, Integer> slotsByName = new HashMap<>();
     private final ListMultimap<String, String> namesByNormalizedName = ArrayListMultimap.create();
@@ -46,73 +46,79 @@ private final int eventTimeSlot;
         this.catalog = catalog;
         this.options = options;
         List<FeatureGroup> groups = selectGroups(catalog, options);
-layouts = groups.stream().map(GroupLayout::of).toList();
-ttlSecondsByGroup = catalog.resolveTtls(groups, options.events().ttlSeconds());
+        layouts = groups.stream().map(GroupLayout::of).toList();
+        ttlSecondsByGroup = catalog.resolveTtls(groups, options.events().ttlSeconds());
         String idColumn = options.readOptions().idColumn();
         slotNames.add(idColumn);
         for (GroupLayout layout : layouts) {
-for (Feature feature : layout.getFeatures()) {
-slotNames.add(feature.name());
-featureSlots.add(new FeatureSlot(feature, layout));
-}
-}
+            for (Feature feature : layout.getFeatures()) {
+                slotNames.add(feature.name());
+                featureSlots.add(new FeatureSlot(feature, layout));
+            }
+        }
         for (String name : slotNames) {
             if (slotsByName.put(name, slotsByName.size()) != null) {
                 throw invalidArgument("the ID column '%s' is also a feature of the loaded groups", name);
             }
         }
         namesByNormalizedName.put(normalizeName(idColumn), idColumn);
-String timeColumn = options.events().timeColumn();
-eventTimeSlot = timeColumn == null ? NO_SLOT : slotNames.size();
-if (timeColumn != null) {
-if (slotsByName.put(timeColumn, eventTimeSlot) != null) {
-throw invalidArgument("the event time column '%s' is also the ID or a loaded feature; copy it under another name", timeColumn);
-}
-slotNames.add(timeColumn);
-namesByNormalizedName.put(normalizeName(timeColumn), timeColumn);
-}
+        String timeColumn = options.events().timeColumn();
+        eventTimeSlot = timeColumn == null ? NO_SLOT : slotNames.size();
+        if (timeColumn != null) {
+            if (slotsByName.put(timeColumn, eventTimeSlot) != null) {
+                throw invalidArgument(
+                        "the event time column '%s' is also the ID or a loaded feature; copy it under another name",
+                        timeColumn);
+            }
+            slotNames.add(timeColumn);
+            namesByNormalizedName.put(normalizeName(timeColumn), timeColumn);
+        }
         catalog.getFeatures()
                 .forEach(feature -> namesByNormalizedName.put(normalizeName(feature.name()), feature.name()));
     }
 
     private static List<FeatureGroup> selectGroups(Catalog catalog, LoadOptions options) {
-Operation operation = options.events().operation();
-if (operation == Operation.DELETE) {
-return List.of();
-}
-return operation == Operation.UPDATE && options.groupNames().isEmpty() ? catalog.getGroups(options.scope()) : catalog.selectGroups(options.scope(), options.groupNames());
-}
+        Operation operation = options.events().operation();
+        if (operation == Operation.DELETE) {
+            return List.of();
+        }
+        return operation == Operation.UPDATE && options.groupNames().isEmpty()
+                ? catalog.getGroups(options.scope())
+                : catalog.selectGroups(options.scope(), options.groupNames());
+    }
 
-boolean isFeature(int slot) {
-return slot > ID_SLOT && slot != eventTimeSlot;
-}
+    boolean isFeature(int slot) {
+        return slot > ID_SLOT && slot != eventTimeSlot;
+    }
 
-Feature getFeature(int slot) {
-return featureSlots.get(slot - 1).feature();
-}
+    Feature getFeature(int slot) {
+        return featureSlots.get(slot - 1).feature();
+    }
 
-GroupLayout getLayout(int slot) {
-return featureSlots.get(slot - 1).layout();
-}
+    GroupLayout getLayout(int slot) {
+        return featureSlots.get(slot - 1).layout();
+    }
 
-EventOptions getEventOptions() {
-return options.events();
-}
+    EventOptions getEventOptions() {
+        return options.events();
+    }
 
-Map<String, Long> getTtlSecondsByGroup() {
-return ttlSecondsByGroup;
-}
+    Map<String, Long> getTtlSecondsByGroup() {
+        return ttlSecondsByGroup;
+    }
 
-@Override
-public boolean isEventTime(int slot) {
-return slot == eventTimeSlot;
-}
+    @Override
+    public boolean isEventTime(int slot) {
+        return slot == eventTimeSlot;
+    }
 
-private boolean requiresColumn(int slot) {
-return !isFeature(slot) || (options.events().operation() == Operation.WRITE && !getRetiredNames().contains(slotNames.get(slot)));
-}
+    private boolean requiresColumn(int slot) {
+        return !isFeature(slot)
+                || (options.events().operation() == Operation.WRITE
+                        && !getRetiredNames().contains(slotNames.get(slot)));
+    }
 
-List<GroupLayout> getLayouts() {
+    List<GroupLayout> getLayouts() {
         return layouts;
     }
 
@@ -154,7 +160,6 @@ List<GroupLayout> getLayouts() {
         List<String> missingNames = IntStream.range(0, slotNames.size())
                 .filter(slot -> !namesBySlot.containsKey(slot) && requiresColumn(slot))
                 .mapToObj(slotNames::get)
-                
                 .toList();
         if (!missingNames.isEmpty()) {
             throw invalidArgument(
@@ -213,15 +218,17 @@ List<GroupLayout> getLayouts() {
 
     @Override
     public boolean isString(int slot) {
-        
+
         return isEventTime(slot) || (isFeature(slot) && getFeature(slot).isString());
     }
 
     @Override
     public void rejectColumnType(int slot, String typeName) {
-if (isEventTime(slot)) {
-throw invalidArgument("'%s' has type %s, expected milliseconds or a timestamp with a time zone", slotNames.get(slot), typeName);
-}
+        if (isEventTime(slot)) {
+            throw invalidArgument(
+                    "'%s' has type %s, expected milliseconds or a timestamp with a time zone",
+                    slotNames.get(slot), typeName);
+        }
         throw invalidArgument(
                 "'%s' has type %s, expected a number, a string or an array of numbers", slotNames.get(slot), typeName);
     }

@@ -1,8 +1,8 @@
 package io.trimfan.ingest;
 
 import io.trimfan.store.change.ChangeOutcome;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public record LoadSummary(
         List<String> groups,
         long validRowCount,
-        long writtenRowCount, Map<ChangeOutcome, Long> outcomeCounts,
+        long writtenRowCount,
+        Map<ChangeOutcome, Long> outcomeCounts,
         long unconfirmedRowCount,
         long invalidRowCount,
         int completedFileCount,

@@ -1,12 +1,11 @@
 package io.trimfan.ingest;
 
-import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.PendingWrite;
+import io.trimfan.store.change.ChangeOutcome;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.EnumMap;
-import java.util.TreeMap;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,5 +32,4 @@ final class OutcomeCounts {
         }
         return countByOutcome;
     }
-
 }

@@ -1,25 +1,25 @@
 package io.trimfan.ingest;
 
+import static io.trimfan.ingest.TestLoad.AGE;
+import static io.trimfan.ingest.TestLoad.CTR;
+import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.ingest.EventOptions.Nulls;
+import io.trimfan.ingest.EventOptions.Operation;
+import io.trimfan.store.change.ChangeOutcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import java.util.Map;
-import java.io.IOException;
-import java.nio.file.Path;
-import static io.trimfan.ingest.TestLoad.AGE;
-import static io.trimfan.ingest.TestLoad.CTR;
-import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
-import io.trimfan.core.value.FeatureValue;
-import io.trimfan.ingest.EventOptions.Nulls;
-import io.trimfan.ingest.EventOptions.Operation;
-import io.trimfan.store.change.ChangeOutcome;
-import java.time.Instant;
-import java.time.ZoneOffset;
 
 class EventLoadTest {
     private final long timeMillis = System.currentTimeMillis() - 60_000;
@@ -35,9 +35,14 @@ class EventLoadTest {
     @Test
     void textTimesAreReadToTheMillisecond() throws IOException {
         Instant time = Instant.ofEpochMilli(timeMillis);
-        List<Object> texts = List.of(timeMillis, time, time.atOffset(ZoneOffset.ofHours(9)).toString().replace('T', ' '));
+        List<Object> texts = List.of(
+                timeMillis,
+                time,
+                time.atOffset(ZoneOffset.ofHours(9)).toString().replace('T', ' '));
         for (int id = 0; id < texts.size(); id++) {
-            assertThat(load.loadText("id,age,ctr_7d,At\n%d,1,,%s".formatted(id, texts.get(id))).error()).isNull();
+            assertThat(load.loadText("id,age,ctr_7d,At\n%d,1,,%s".formatted(id, texts.get(id)))
+                            .error())
+                    .isNull();
             assertStoredEventTime(id);
         }
     }
@@ -46,14 +51,20 @@ class EventLoadTest {
     void parquetTimestampNeedsATimeZone() throws Exception {
         String query = "SELECT 1 AS id, 1 AS age, 0.5 AS ctr_7d, '%s'::%s AS \"at\"";
         Instant time = Instant.ofEpochMilli(timeMillis);
-        assertThat(load.loadFile(load.writeParquet(query.formatted(time, "TIMESTAMP"), "zstd")).error()).contains("time zone");
-        assertThat(load.loadFile(load.writeParquet(query.formatted(time, "TIMESTAMPTZ"), "zstd")).error()).isNull();
+        assertThat(load.loadFile(load.writeParquet(query.formatted(time, "TIMESTAMP"), "zstd"))
+                        .error())
+                .contains("time zone");
+        assertThat(load.loadFile(load.writeParquet(query.formatted(time, "TIMESTAMPTZ"), "zstd"))
+                        .error())
+                .isNull();
         assertStoredEventTime(1);
     }
 
     private void assertStoredEventTime(long id) throws IOException {
-        assertThat(load.loadText(formatRow(id, 2, timeMillis - 1)).outcomeCounts()).isEqualTo(Map.of(ChangeOutcome.STALE_EVENT, 1L));
-        assertThat(load.loadText(formatRow(id, 2, timeMillis)).writtenRowCount()).isOne();
+        assertThat(load.loadText(formatRow(id, 2, timeMillis - 1)).outcomeCounts())
+                .isEqualTo(Map.of(ChangeOutcome.STALE_EVENT, 1L));
+        assertThat(load.loadText(formatRow(id, 2, timeMillis)).writtenRowCount())
+                .isOne();
     }
 
     @ParameterizedTest
@@ -88,8 +99,10 @@ class EventLoadTest {
         Path table = load.writeText("table/a", "id,age\n1,6\n2,6").getParent();
         load.writeText("table/b", "id,ctr_7d\n1,0.75");
 
-        assertThat(load.loadFile(table).outcomeCounts()).isEqualTo(Map.of(ChangeOutcome.APPLIED_TO_EXISTING, 2L, ChangeOutcome.NOTHING_TO_UPDATE, 1L));
-        assertThat(load.fetchValues(1)).isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 6), "ctr_7d", FeatureValue.ofDoubles(CTR, 0.75)));
+        assertThat(load.loadFile(table).outcomeCounts())
+                .isEqualTo(Map.of(ChangeOutcome.APPLIED_TO_EXISTING, 2L, ChangeOutcome.NOTHING_TO_UPDATE, 1L));
+        assertThat(load.fetchValues(1))
+                .isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 6), "ctr_7d", FeatureValue.ofDoubles(CTR, 0.75)));
         assertThat(load.fetchValues(2)).isNull();
 
         load.writeText("table/c", "id,age\n1,7");
@@ -97,16 +110,23 @@ class EventLoadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"id,age,ctr_7d\n1,6,", "{\"id\":1,\"age\":6,\"ctr_7d\":NaN}", "SELECT 1 AS id, 6 AS age, NULL::FLOAT AS ctr_7d"})
+    @ValueSource(
+            strings = {
+                "id,age,ctr_7d\n1,6,",
+                "{\"id\":1,\"age\":6,\"ctr_7d\":NaN}",
+                "SELECT 1 AS id, 6 AS age, NULL::FLOAT AS ctr_7d"
+            })
     void nullInUpdateRequiresDecision(String content) throws Exception {
         load.loadText(formatRow(1, 5, timeMillis));
-        Path file = content.startsWith("SELECT") ? load.writeParquet(content, "zstd") : load.writeText("update", content);
+        Path file =
+                content.startsWith("SELECT") ? load.writeParquet(content, "zstd") : load.writeText("update", content);
         load.events = new EventOptions(Operation.UPDATE, null, NO_EVENT_TIME, null, null);
         assertThat(load.loadFile(file).error()).contains("'ctr_7d' is null", "--nulls");
 
         load.events = new EventOptions(Operation.UPDATE, null, NO_EVENT_TIME, null, Nulls.SKIP);
         load.loadFile(file);
-        assertThat(load.fetchValues(1)).isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 6), "ctr_7d", FeatureValue.ofDoubles(CTR, 0.25)));
+        assertThat(load.fetchValues(1))
+                .isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 6), "ctr_7d", FeatureValue.ofDoubles(CTR, 0.25)));
 
         load.events = new EventOptions(Operation.UPDATE, null, NO_EVENT_TIME, null, Nulls.SET);
         load.loadFile(file);

@@ -42,7 +42,7 @@ final class TestLoad implements LoadListener, AutoCloseable {
     List<String> groupNames = List.of();
     ReadOptions readOptions = ReadOptions.DEFAULT;
     EventOptions events = EventOptions.DEFAULT;
-boolean ignoreUnknownKeys;
+    boolean ignoreUnknownKeys;
     long maxErrorCount;
 
     TestLoad() {
@@ -82,7 +82,8 @@ boolean ignoreUnknownKeys;
     }
 
     LoadSummary loadFiles(List<Path> files, FeatureStore target) throws IOException {
-        LoadOptions options = new LoadOptions(CANDIDATE, groupNames, readOptions, ignoreUnknownKeys, maxErrorCount, events);
+        LoadOptions options =
+                new LoadOptions(CANDIDATE, groupNames, readOptions, ignoreUnknownKeys, maxErrorCount, events);
         return FeatureLoader.loadFiles(files, Catalog.of(features).merge(addedGroups), options, target, this);
     }
 

@@ -1,57 +1,63 @@
 package io.trimfan.cli.features;
 
-import io.trimfan.store.change.ChangeOutcome;
-import java.util.TreeMap;
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
-import static io.trimfan.store.backend.StoreFutures.awaitResult;
 
 import io.trimfan.cli.OutputOption;
-import io.trimfan.store.FeatureStore;
-import java.util.Arrays;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
-import static io.trimfan.core.TrimfanException.invalidArgument;
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.ingest.EventOptions;
 import io.trimfan.ingest.EventOptions.Operation;
-import io.trimfan.store.EntityDeletion;
-import org.jspecify.annotations.Nullable;
 import io.trimfan.ingest.FeatureLoader;
 import io.trimfan.ingest.LoadListener;
 import io.trimfan.ingest.LoadOptions;
 import io.trimfan.ingest.LoadSummary;
-import io.trimfan.ingest.OutcomeCounts;
-import io.trimfan.ingest.file.ReadOptions;
 import io.trimfan.ingest.file.DecimalMark;
-import io.trimfan.core.catalog.Catalog;
+import io.trimfan.ingest.file.ReadOptions;
+import io.trimfan.store.EntityDeletion;
+import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
+import io.trimfan.store.change.ChangeOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code trimfan features delete}. */
 @Command(name = "delete", description = "Delete every group of some entities. Roots stop using them within 30 s.")
 final class DeleteCommand implements Callable<Integer> {
-private record Result(long deletedCount, long notFoundCount, Map<ChangeOutcome, Long> outcomeCounts) {
-static Result of(Map<ChangeOutcome, Long> counts) {
-return new Result(counts.getOrDefault(ChangeOutcome.APPLIED_TO_EXISTING, 0L), counts.getOrDefault(ChangeOutcome.APPLIED_TO_ABSENT, 0L), counts);
-}
-}
+    private record Result(long deletedCount, long notFoundCount, Map<ChangeOutcome, Long> outcomeCounts) {
+        static Result of(Map<ChangeOutcome, Long> counts) {
+            return new Result(
+                    counts.getOrDefault(ChangeOutcome.APPLIED_TO_EXISTING, 0L),
+                    counts.getOrDefault(ChangeOutcome.APPLIED_TO_ABSENT, 0L),
+                    counts);
+        }
+    }
 
     @Parameters(paramLabel = "ID", description = "The entity IDs.")
     private List<Long> ids = new ArrayList<>();
 
-    @Option(names = "--file", paramLabel = "FILE", description = "Read the IDs from a file or directory that 'features load' accepts. Repeatable.")
+    @Option(
+            names = "--file",
+            paramLabel = "FILE",
+            description = "Read the IDs from a file or directory that 'features load' accepts. Repeatable.")
     private List<Path> files = new ArrayList<>();
 
-    @Option(names = "--id-column", paramLabel = "NAME", description = "The files' column of entity IDs. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--id-column",
+            paramLabel = "NAME",
+            description = "The files' column of entity IDs. Default: ${DEFAULT-VALUE}.")
     private String idColumn = ReadOptions.DEFAULT.idColumn();
 
     @Mixin
@@ -74,7 +80,9 @@ return new Result(counts.getOrDefault(ChangeOutcome.APPLIED_TO_EXISTING, 0L), co
         try (FeatureStore store = target.openStore()) {
             Result result = files.isEmpty() ? deleteIds(store) : deleteFileRows(store);
             output.printResult(result, () -> {
-                output.printLine("Deleted %d %s rows; %d did not exist.", result.deletedCount(), target.getScope(), result.notFoundCount());
+                output.printLine(
+                        "Deleted %d %s rows; %d did not exist.",
+                        result.deletedCount(), target.getScope(), result.notFoundCount());
                 LoadCommand.printUnappliedRows(result.outcomeCounts(), output);
             });
         }
@@ -83,16 +91,29 @@ return new Result(counts.getOrDefault(ChangeOutcome.APPLIED_TO_EXISTING, 0L), co
 
     private Result deleteIds(FeatureStore store) {
         long eventTimeMillis = eventTime.parseMillis();
-        PendingWrite write = store.submitRows(target.getScope(), ids.stream().distinct().map(id -> new EntityDeletion(id, eventTimeMillis)).toList());
-return Result.of(awaitResult(write.outcomes()).stream().collect(groupingBy(identity(), TreeMap::new, counting())));
-}
+        PendingWrite write = store.submitRows(
+                target.getScope(),
+                ids.stream()
+                        .distinct()
+                        .map(id -> new EntityDeletion(id, eventTimeMillis))
+                        .toList());
+        return Result.of(
+                awaitResult(write.outcomes()).stream().collect(groupingBy(identity(), TreeMap::new, counting())));
+    }
 
     private Result deleteFileRows(FeatureStore store) throws IOException {
-        EventOptions events = new EventOptions(Operation.DELETE, eventTime.getColumn(), eventTime.parseMillis(), null, null);
-        LoadOptions options = new LoadOptions(target.getScope(), List.of(), new ReadOptions(idColumn, DecimalMark.UNKNOWN), /* ignoreUnknownKeys= */ true, 0, events);
+        EventOptions events =
+                new EventOptions(Operation.DELETE, eventTime.getColumn(), eventTime.parseMillis(), null, null);
+        LoadOptions options = new LoadOptions(
+                target.getScope(),
+                List.of(),
+                new ReadOptions(idColumn, DecimalMark.UNKNOWN),
+                /* ignoreUnknownKeys= */ true,
+                0,
+                events);
         LoadSummary summary = FeatureLoader.loadFiles(files, Catalog.EMPTY, options, store, LoadListener.NONE);
         Result result = Result.of(summary.outcomeCounts());
-if (summary.error() != null) {
+        if (summary.error() != null) {
             throw invalidArgument("%s; %d entities were deleted before that", summary.error(), result.deletedCount());
         }
         return result;

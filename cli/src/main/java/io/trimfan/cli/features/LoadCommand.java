@@ -1,22 +1,22 @@
 package io.trimfan.cli.features;
 
-import io.trimfan.store.change.ChangeOutcome;
-import java.util.Map;
-import io.trimfan.ingest.EventOptions;
-import io.trimfan.ingest.EventOptions.Nulls;
-import io.trimfan.ingest.EventOptions.Operation;
 import io.trimfan.cli.OutputOption;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.ingest.EventOptions;
+import io.trimfan.ingest.EventOptions.Nulls;
+import io.trimfan.ingest.EventOptions.Operation;
 import io.trimfan.ingest.FeatureLoader;
 import io.trimfan.ingest.LoadOptions;
 import io.trimfan.ingest.LoadSummary;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.change.ChangeOutcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,18 +59,24 @@ final class LoadCommand implements Callable<Integer> {
     private boolean ignoreUnknownKeys;
 
     @Option(names = "--update", description = "Change only the features that a row has. Creates no entity or group.")
-private boolean update;
+    private boolean update;
 
-@Option(names = "--nulls", paramLabel = "set|skip", description = "With --update: store a null, or keep the stored value. Default: refuse it.")
-private @Nullable Nulls nulls;
+    @Option(
+            names = "--nulls",
+            paramLabel = "set|skip",
+            description = "With --update: store a null, or keep the stored value. Default: refuse it.")
+    private @Nullable Nulls nulls;
 
-@Mixin
-private EventTimeOptions eventTime;
+    @Mixin
+    private EventTimeOptions eventTime;
 
-@Option(names = "--ttl-s", paramLabel = "SECONDS", description = "Let the written groups expire; 0 for never. Default: the catalog's TTL.")
-private @Nullable Long ttlSeconds;
+    @Option(
+            names = "--ttl-s",
+            paramLabel = "SECONDS",
+            description = "Let the written groups expire; 0 for never. Default: the catalog's TTL.")
+    private @Nullable Long ttlSeconds;
 
-@Option(names = "--dry-run", description = "Validate the files, and write nothing.")
+    @Option(names = "--dry-run", description = "Validate the files, and write nothing.")
     private boolean dryRun;
 
     @Option(names = "--catalog", paramLabel = "FILE", description = "Use this catalog instead of the cluster's.")
@@ -78,9 +84,14 @@ private @Nullable Long ttlSeconds;
 
     @Override
     public Integer call() throws IOException {
-        EventOptions events = new EventOptions(update ? Operation.UPDATE : Operation.WRITE, eventTime.getColumn(), eventTime.parseMillis(), ttlSeconds, nulls);
-LoadOptions options =
-                new LoadOptions(target.getScope(), groupNames, files.toReadOptions(), ignoreUnknownKeys, maxErrorCount, events);
+        EventOptions events = new EventOptions(
+                update ? Operation.UPDATE : Operation.WRITE,
+                eventTime.getColumn(),
+                eventTime.parseMillis(),
+                ttlSeconds,
+                nulls);
+        LoadOptions options = new LoadOptions(
+                target.getScope(), groupNames, files.toReadOptions(), ignoreUnknownKeys, maxErrorCount, events);
         Catalog catalog = catalogFile == null ? target.fetchCatalog() : Catalog.parse(Files.readAllBytes(catalogFile));
         LoadSummary summary;
         try (FeatureStore store = dryRun ? null : target.openStore();
@@ -106,7 +117,7 @@ LoadOptions options =
             output.printLine("Ignored columns: %s", String.join(", ", summary.ignoredColumns()));
         }
         printUnappliedRows(summary.outcomeCounts(), output);
-if (summary.invalidRowCount() > 0) {
+        if (summary.invalidRowCount() > 0) {
             output.printLine("Invalid rows, not written: %,d", summary.invalidRowCount());
         }
         if (summary.unconfirmedRowCount() > 0) {
@@ -119,13 +130,13 @@ if (summary.invalidRowCount() > 0) {
         }
     }
 
-static void printUnappliedRows(Map<ChangeOutcome, Long> outcomeCounts, OutputOption output) {
-outcomeCounts.forEach((outcome, count) -> {
-if (outcome.isSkipped()) {
-output.printLine("Skipped as %s: %,d", outcome, count);
-} else if (outcome == ChangeOutcome.APPLIED_IN_PART) {
-output.printLine("Applied in part, because newer events are stored: %,d", count);
-}
-});
-}
+    static void printUnappliedRows(Map<ChangeOutcome, Long> outcomeCounts, OutputOption output) {
+        outcomeCounts.forEach((outcome, count) -> {
+            if (outcome.isSkipped()) {
+                output.printLine("Skipped as %s: %,d", outcome, count);
+            } else if (outcome == ChangeOutcome.APPLIED_IN_PART) {
+                output.printLine("Applied in part, because newer events are stored: %,d", count);
+            }
+        });
+    }
 }

@@ -1,9 +1,8 @@
 package io.trimfan.core.catalog;
 
-import java.util.stream.Stream;
-import static java.util.stream.Collectors.toUnmodifiableMap;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Iterables;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every feature that a cluster knows. Immutable; {@link #merge} only ever adds whole groups. */
@@ -110,13 +110,14 @@ public final class Catalog {
         return new Catalog(unionSignature, coldStartRows, implicitGroupNames, expiries, Set.copyOf(names));
     }
 
-/** Returns, by group name, the TTL of each of {@code writtenGroups} that expires. A null {@code ttlSeconds} selects the defaults. */
-public Map<String, Long> resolveTtls(List<FeatureGroup> writtenGroups, @Nullable Long ttlSeconds) {
-Stream<GroupExpiry> selected = ttlSeconds == null
- ? expiries.stream().filter(expiry -> writtenGroups.contains(expiry.group()))
- : writtenGroups.stream().map(group -> new GroupExpiry(group, ttlSeconds));
-return selected.filter(expiry -> expiry.ttlSeconds() > 0).collect(toUnmodifiableMap(expiry -> expiry.group().name(), GroupExpiry::ttlSeconds));
-}
+    /** Returns, by group name, the TTL of each of {@code writtenGroups} that expires. A null {@code ttlSeconds} selects the defaults. */
+    public Map<String, Long> resolveTtls(List<FeatureGroup> writtenGroups, @Nullable Long ttlSeconds) {
+        Stream<GroupExpiry> selected = ttlSeconds == null
+                ? expiries.stream().filter(expiry -> writtenGroups.contains(expiry.group()))
+                : writtenGroups.stream().map(group -> new GroupExpiry(group, ttlSeconds));
+        return selected.filter(expiry -> expiry.ttlSeconds() > 0)
+                .collect(toUnmodifiableMap(expiry -> expiry.group().name(), GroupExpiry::ttlSeconds));
+    }
 
     /** A default may change, because it affects only later writes. */
     private Catalog withExpiries(List<GroupExpiry> changes) {

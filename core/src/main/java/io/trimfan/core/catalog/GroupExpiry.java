@@ -20,7 +20,7 @@ record GroupExpiry(FeatureGroup group, long ttlSeconds) {
         if (!group.scope().isStored()) {
             throw invalidArgument("an expiry entry has scope=%s, expected user or candidate", group.scope());
         }
-        
+
         if (ttlSeconds < 0 || ttlSeconds > MAX_TTL_SECONDS) {
             throw invalidArgument(
                     "ttl_s is %d seconds, expected 1 to %d, or 0 for no expiry", ttlSeconds, MAX_TTL_SECONDS);

@@ -1,10 +1,10 @@
 package io.trimfan.core.value;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 
@@ -31,7 +31,13 @@ public final class EventTimes {
     public static long parseMillis(String text, String name) {
         Long millis = Longs.tryParse(text);
         try {
-            return checkMillis(millis != null ? millis : OffsetDateTime.parse(text.replace(' ', 'T')).toInstant().toEpochMilli(), name);
+            return checkMillis(
+                    millis != null
+                            ? millis
+                            : OffsetDateTime.parse(text.replace(' ', 'T'))
+                                    .toInstant()
+                                    .toEpochMilli(),
+                    name);
         } catch (DateTimeParseException | ArithmeticException _) {
             throw invalidArgument(
                     "%s is '%.100s', expected milliseconds since the Unix epoch, or a time with a UTC offset such as 2027-01-31T09:30:00Z",

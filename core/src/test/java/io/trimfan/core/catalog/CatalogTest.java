@@ -127,16 +127,19 @@ class CatalogTest implements FeatureProviders {
                 """.formatted(row).getBytes(UTF_8));
     }
 
-@Test
-void defaultTtlCanChangeAndLeavesOtherCatalogsUnchanged() {
-Catalog catalog = Catalog.of(List.of(Feature.of("likes", Scope.CANDIDATE, ValueType.INT32)));
-assertThat(new String(catalog.toJson(), UTF_8)).doesNotContain("expiry");
-for (long ttlSeconds : new long[] {60, 30, 0}) {
-byte[] json = "{\"expiry\":[{\"scope\":\"candidate\",\"ttl_s\":%d}]}".formatted(ttlSeconds).getBytes(UTF_8);
-catalog = Catalog.parse(catalog.merge(catalog.parseAdditions(json)).toJson());
-assertThat(catalog.resolveTtls(catalog.getGroups(), null)).isEqualTo(ttlSeconds == 0 ? Map.of() : Map.of("default", ttlSeconds));
-assertThat(catalog.resolveTtls(catalog.getGroups(), 5L)).isEqualTo(Map.of("default", 5L));
-assertThat(catalog.resolveTtls(catalog.getGroups(), 0L)).isEmpty();
-}
-}
+    @Test
+    void defaultTtlCanChangeAndLeavesOtherCatalogsUnchanged() {
+        Catalog catalog = Catalog.of(List.of(Feature.of("likes", Scope.CANDIDATE, ValueType.INT32)));
+        assertThat(new String(catalog.toJson(), UTF_8)).doesNotContain("expiry");
+        for (long ttlSeconds : new long[] {60, 30, 0}) {
+            byte[] json = "{\"expiry\":[{\"scope\":\"candidate\",\"ttl_s\":%d}]}"
+                    .formatted(ttlSeconds)
+                    .getBytes(UTF_8);
+            catalog = Catalog.parse(catalog.merge(catalog.parseAdditions(json)).toJson());
+            assertThat(catalog.resolveTtls(catalog.getGroups(), null))
+                    .isEqualTo(ttlSeconds == 0 ? Map.of() : Map.of("default", ttlSeconds));
+            assertThat(catalog.resolveTtls(catalog.getGroups(), 5L)).isEqualTo(Map.of("default", 5L));
+            assertThat(catalog.resolveTtls(catalog.getGroups(), 0L)).isEmpty();
+        }
+    }
 }

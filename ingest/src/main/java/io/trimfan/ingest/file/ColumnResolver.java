@@ -23,11 +23,11 @@ public interface ColumnResolver {
     boolean isString(int slot);
 
     /** Whether the slot takes an event time, for which a timestamp is converted to milliseconds. */
-default boolean isEventTime(int slot) {
-return false;
-}
+    default boolean isEventTime(int slot) {
+        return false;
+    }
 
-/** Reports a column whose type no feature can have. If this returns, the reader skips the column's values. */
+    /** Reports a column whose type no feature can have. If this returns, the reader skips the column's values. */
     void rejectColumnType(int slot, String typeName);
 
     /** Returns {@code name} in lower case, with underscores in place of spaces and hyphens. */

@@ -102,9 +102,9 @@ final class ParquetReader implements FeatureFileReader {
             }
             ParquetField field = fields.get(index);
             ParquetType type = field.isScalarOrList() ? ParquetType.findType(field.getLeaf()) : null;
-if (type == null && field.isScalarOrList() && resolver.isEventTime(slots[index])) {
-type = ParquetType.findInstantType(field.getLeaf());
-}
+            if (type == null && field.isScalarOrList() && resolver.isEventTime(slots[index])) {
+                type = ParquetType.findInstantType(field.getLeaf());
+            }
             if (type == null) {
                 resolver.rejectColumnType(slots[index], field.describeType());
             } else {

@@ -1,18 +1,18 @@
 package io.trimfan.ingest.file;
 
-import org.apache.parquet.format.Type;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.time.Duration;
 import io.trimfan.core.catalog.ValueType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elementsFactory) {
     private static final long JULIAN_DAY_OF_UNIX_EPOCH = 2_440_588;
 
-/** Returns null for a type that is neither a number nor a string. That includes dates and times, whose unit a model must know. */
+    /** Returns null for a type that is neither a number nor a string. That includes dates and times, whose unit a model must know. */
     static @Nullable ParquetType findType(SchemaElement leaf) {
         // Writers set the older "converted" annotation too wherever it can express the logical type.
         if (leaf.isSetConverted_type()) {
@@ -43,26 +43,32 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
     }
 
     /** Returns the type that reads a timestamp as milliseconds since the Unix epoch, or null if it has no time zone. */
-static @Nullable ParquetType findInstantType(SchemaElement leaf) {
-if (leaf.getType() == Type.INT96) {
-// Spark's default: nanoseconds of the day, and then the Julian day.
-return ofIntegers(ValueType.INT64, reader -> {
-ByteBuffer bytes = ByteBuffer.wrap(reader.getBinary().getBytes()).order(ByteOrder.LITTLE_ENDIAN);
-return Duration.ofNanos(bytes.getLong()).plusDays(bytes.getInt() - JULIAN_DAY_OF_UNIX_EPOCH).toMillis();
-});
-}
-if (!leaf.isSetLogicalType() || !leaf.getLogicalType().isSetTIMESTAMP() || !leaf.getLogicalType().getTIMESTAMP().isIsAdjustedToUTC()) {
-return null;
-}
-long unitsPerMillisecond = switch (leaf.getLogicalType().getTIMESTAMP().getUnit().getSetField()) {
-case MILLIS -> 1;
-case MICROS -> 1_000;
-case NANOS -> 1_000_000;
-};
-return ofIntegers(ValueType.INT64, reader -> Math.floorDiv(reader.getLong(), unitsPerMillisecond));
-}
+    static @Nullable ParquetType findInstantType(SchemaElement leaf) {
+        if (leaf.getType() == Type.INT96) {
+            // Spark's default: nanoseconds of the day, and then the Julian day.
+            return ofIntegers(ValueType.INT64, reader -> {
+                ByteBuffer bytes =
+                        ByteBuffer.wrap(reader.getBinary().getBytes()).order(ByteOrder.LITTLE_ENDIAN);
+                return Duration.ofNanos(bytes.getLong())
+                        .plusDays(bytes.getInt() - JULIAN_DAY_OF_UNIX_EPOCH)
+                        .toMillis();
+            });
+        }
+        if (!leaf.isSetLogicalType()
+                || !leaf.getLogicalType().isSetTIMESTAMP()
+                || !leaf.getLogicalType().getTIMESTAMP().isIsAdjustedToUTC()) {
+            return null;
+        }
+        long unitsPerMillisecond =
+                switch (leaf.getLogicalType().getTIMESTAMP().getUnit().getSetField()) {
+                    case MILLIS -> 1;
+                    case MICROS -> 1_000;
+                    case NANOS -> 1_000_000;
+                };
+        return ofIntegers(ValueType.INT64, reader -> Math.floorDiv(reader.getLong(), unitsPerMillisecond));
+    }
 
-private static @Nullable ParquetType findConvertedType(SchemaElement leaf) {
+    private static @Nullable ParquetType findConvertedType(SchemaElement leaf) {
         return switch (leaf.getConverted_type()) {
             case INT_8 -> ofIntegers(ValueType.INT8, ColumnReader::getInteger);
             case INT_16, INT_32, INT_64, UINT_8, UINT_16, UTF8, ENUM -> findPhysicalType(leaf);

@@ -110,11 +110,11 @@ final class PartitionColumns implements ColumnResolver {
         }
 
         @Override
-public boolean isNullByDefault(int slot) {
-return sink.isNullByDefault(slot);
-}
+        public boolean isNullByDefault(int slot) {
+            return sink.isNullByDefault(slot);
+        }
 
-@Override
+        @Override
         public void setNull(int slot) {
             sink.setNull(markAssigned(slot));
         }

@@ -9,10 +9,10 @@ import io.trimfan.core.catalog.ValueType;
 public interface RowSink {
     boolean isNullable(int slot);
 
-/** Whether omitting a value is the same as {@link #setNull}. */
-default boolean isNullByDefault(int slot) {
-return isNullable(slot);
-}
+    /** Whether omitting a value is the same as {@link #setNull}. */
+    default boolean isNullByDefault(int slot) {
+        return isNullable(slot);
+    }
 
     void setNull(int slot);
 

@@ -1,6 +1,5 @@
 package io.trimfan.root.api;
 
-import io.trimfan.root.api.call.WriteBatch;
 import com.google.common.net.HostAndPort;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -15,6 +14,7 @@ import io.trimfan.root.api.call.ApiCodec;
 import io.trimfan.root.api.call.ApiMethod;
 import io.trimfan.root.api.call.FeatureWriteHandler;
 import io.trimfan.root.api.call.ScoreHandler;
+import io.trimfan.root.api.call.WriteBatch;
 import io.trimfan.root.api.grpc.GrpcCodec;
 import io.trimfan.root.api.http.Authorizer;
 import io.trimfan.root.api.http.ClientPort;
@@ -58,7 +58,11 @@ public final class ApiServer implements AutoCloseable {
                         "/v1/features/write",
                         Role.WRITE,
                         (_, codec) -> writeHandler.admitWrite(codec, WriteBatch.Mode.REPLACE)),
-new ApiMethod(FeaturesGrpc.getUpdateFeaturesMethod(), "/v1/features/update", Role.WRITE, (_, codec) -> writeHandler.admitWrite(codec, WriteBatch.Mode.UPDATE)),
+                new ApiMethod(
+                        FeaturesGrpc.getUpdateFeaturesMethod(),
+                        "/v1/features/update",
+                        Role.WRITE,
+                        (_, codec) -> writeHandler.admitWrite(codec, WriteBatch.Mode.UPDATE)),
                 new ApiMethod(
                         FeaturesGrpc.getDeleteEntitiesMethod(),
                         "/v1/entities/delete",

@@ -22,9 +22,9 @@ public final class ApiLimits {
     public static final Duration BODY_TIMEOUT = Duration.ofSeconds(5);
 
     /** The values of an update are objects of about 100 bytes each, however few bytes they have in the request. */
-static final int MAX_UPDATED_VALUE_COUNT = 100_000;
+    static final int MAX_UPDATED_VALUE_COUNT = 100_000;
 
-private ApiLimits() {}
+    private ApiLimits() {}
 
     public static void checkCount(String key, long count, int maxCount) {
         if (count > maxCount) {

@@ -1,11 +1,9 @@
 package io.trimfan.root.api.call;
 
-import io.trimfan.store.change.ChangeOutcome;
-import org.jspecify.annotations.Nullable;
-import io.trimfan.store.EntityEvent;
 import io.trimfan.store.PendingWrite;
-import java.util.List;
+import io.trimfan.store.change.ChangeOutcome;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** What the store did with each event of {@code batch}. */
@@ -17,13 +15,18 @@ public record BatchResult(EventBatch batch, PendingWrite write, List<ChangeOutco
     public record SkippedRow(int index, long id, String reason) {}
 
     public List<Long> listRevisions() {
-        return IntStream.range(0, outcomes.size()).mapToObj(index -> outcomes.get(index).isSkipped() ? NO_REVISION : write.getRevision(index)).toList();
+        return IntStream.range(0, outcomes.size())
+                .mapToObj(index -> outcomes.get(index).isSkipped() ? NO_REVISION : write.getRevision(index))
+                .toList();
     }
 
     public List<SkippedRow> listSkippedRows() {
         return IntStream.range(0, outcomes.size())
                 .filter(index -> outcomes.get(index).isSkipped())
-                .mapToObj(index -> new SkippedRow(index, batch.events().get(index).id(), outcomes.get(index).name()))
+                .mapToObj(index -> new SkippedRow(
+                        index,
+                        batch.events().get(index).id(),
+                        outcomes.get(index).name()))
                 .toList();
     }
 

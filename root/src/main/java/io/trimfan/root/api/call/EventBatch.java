@@ -1,8 +1,8 @@
 package io.trimfan.root.api.call;
 
 import io.trimfan.core.catalog.Scope;
-import java.util.List;
 import io.trimfan.store.EntityEvent;
+import java.util.List;
 
 /** A decoded write, update or deletion request. */
 public record EventBatch(Scope scope, List<? extends EntityEvent> events) {}

@@ -1,14 +1,12 @@
 package io.trimfan.root.api.call;
 
-import io.trimfan.store.EntityEvent;
-import io.trimfan.store.PendingWrite;
 import com.linecorp.armeria.common.HttpData;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.root.scoring.ScoringService;
-import io.trimfan.store.EntityWrite;
+import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.PendingWrite;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -29,13 +27,14 @@ public final class FeatureWriteHandler {
         this.store = store;
     }
 
-public Admission admitWrite(ApiCodec codec, WriteBatch.Mode mode) {
-return admitCall(body -> applyBatch(codec.decodeWriteRequest(body, service.getCatalog(), mode)).thenApply(codec::encodeWriteResponse));
-}
+    public Admission admitWrite(ApiCodec codec, WriteBatch.Mode mode) {
+        return admitCall(body -> applyBatch(codec.decodeWriteRequest(body, service.getCatalog(), mode))
+                .thenApply(codec::encodeWriteResponse));
+    }
 
-public Admission admitDelete(ApiCodec codec) {
-return admitCall(body -> applyBatch(codec.decodeDeleteRequest(body)).thenApply(codec::encodeDeleteResponse));
-}
+    public Admission admitDelete(ApiCodec codec) {
+        return admitCall(body -> applyBatch(codec.decodeDeleteRequest(body)).thenApply(codec::encodeDeleteResponse));
+    }
 
     private Admission admitCall(Function<byte[], CompletableFuture<HttpData>> bodyHandler) {
         if (!service.isReady()) {
@@ -57,10 +56,12 @@ return admitCall(body -> applyBatch(codec.decodeDeleteRequest(body)).thenApply(c
                 .whenComplete((_, _) -> permits.release());
     }
 
-private CompletableFuture<BatchResult> applyBatch(EventBatch batch) {
-long[] ids = batch.events().stream().mapToLong(EntityEvent::id).toArray();
-PendingWrite write = store.submitRows(batch.scope(), batch.events());
-// A failed batch may have changed some of its entities, so it invalidates them too.
-return write.outcomes().whenComplete((_, _) -> service.invalidateRows(batch.scope(), ids)).thenApply(outcomes -> new BatchResult(batch, write, outcomes));
-}
+    private CompletableFuture<BatchResult> applyBatch(EventBatch batch) {
+        long[] ids = batch.events().stream().mapToLong(EntityEvent::id).toArray();
+        PendingWrite write = store.submitRows(batch.scope(), batch.events());
+        // A failed batch may have changed some of its entities, so it invalidates them too.
+        return write.outcomes()
+                .whenComplete((_, _) -> service.invalidateRows(batch.scope(), ids))
+                .thenApply(outcomes -> new BatchResult(batch, write, outcomes));
+    }
 }

@@ -1,6 +1,7 @@
 package io.trimfan.root.api.call;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.LruCache;
 import io.trimfan.core.TrimfanException;
@@ -11,21 +12,23 @@ import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupWriter;
 import io.trimfan.core.value.FeatureValue;
-import io.trimfan.store.EntityWrite;
-import java.util.ArrayList;
-import java.util.List;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.EntityUpdate;
-import io.trimfan.core.catalog.GroupExpiry;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
+import io.trimfan.store.EntityWrite;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the rows of one write or update request. All of them are validated before any is written. Not thread-safe. */
 public final class WriteBatch {
     /** Whether a row replaces whole groups, or changes only the features that it names. */
-    public enum Mode { REPLACE, UPDATE }
+    public enum Mode {
+        REPLACE,
+        UPDATE
+    }
 
     /** A feature of the selected groups, and the receiver of its value for the current row. */
     public record Field(Feature feature, Consumer<FeatureValue> setter) {
@@ -59,7 +62,9 @@ public final class WriteBatch {
         }
         this.scope = scope;
         this.mode = mode;
-        List<FeatureGroup> groups = mode == Mode.UPDATE && groupNames.isEmpty() ? catalog.getGroups(scope) : catalog.selectGroups(scope, groupNames);
+        List<FeatureGroup> groups = mode == Mode.UPDATE && groupNames.isEmpty()
+                ? catalog.getGroups(scope)
+                : catalog.selectGroups(scope, groupNames);
         layouts = groups.stream().map(WriteBatch::getLayout).toList();
         ttlSecondsByGroup = catalog.resolveTtls(groups, ttlSeconds);
         if (mode == Mode.REPLACE) {
@@ -85,7 +90,10 @@ public final class WriteBatch {
             GroupWriter writer = writers.get(groupIndex);
             return new Field(feature, value -> writer.setValue(index, value));
         }
-        throw invalidArgument("feature '%.300s' is not in the %s groups %s", featureName, scope,
+        throw invalidArgument(
+                "feature '%.300s' is not in the %s groups %s",
+                featureName,
+                scope,
                 layouts.stream().map(layout -> layout.getGroup().name()).toList());
     }
 
@@ -100,7 +108,8 @@ public final class WriteBatch {
             events.add(new EntityUpdate(entityId, updatedValues, eventTimeMillis));
             updatedValues = new HashMap<>();
         } else {
-            events.add(new EntityWrite(entityId, writers.stream().map(GroupWriter::finish).toList(), eventTimeMillis, ttlSecondsByGroup));
+            events.add(new EntityWrite(
+                    entityId, writers.stream().map(GroupWriter::finish).toList(), eventTimeMillis, ttlSecondsByGroup));
         }
     }
 

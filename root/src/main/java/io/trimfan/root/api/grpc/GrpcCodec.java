@@ -1,11 +1,8 @@
 package io.trimfan.root.api.grpc;
 
-import io.trimfan.root.api.call.BatchResult;
-import io.trimfan.api.v1.SkippedRow;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpData;
@@ -21,6 +18,7 @@ import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
 import io.grpc.Status;
 import io.netty.buffer.ByteBufAllocator;
 import io.trimfan.api.v1.DeleteEntitiesResponse;
+import io.trimfan.api.v1.SkippedRow;
 import io.trimfan.api.v1.WriteFeaturesResponse;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -28,6 +26,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.root.api.call.ApiCodec;
 import io.trimfan.root.api.call.ApiError;
 import io.trimfan.root.api.call.ApiMethod;
+import io.trimfan.root.api.call.BatchResult;
 import io.trimfan.root.api.call.Compression;
 import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.FeatureResolver;
@@ -125,13 +124,15 @@ public enum GrpcCodec implements ApiCodec {
     @Override
     public EventBatch decodeWriteRequest(byte[] body, Catalog catalog, WriteBatch.Mode mode) {
         return parseMessage(
-                body, (bytes, offset, length) -> WriteProtobufReader.readWriteRequest(bytes, offset, length, catalog, mode));
+                body,
+                (bytes, offset, length) -> WriteProtobufReader.readWriteRequest(bytes, offset, length, catalog, mode));
     }
 
     @Override
     public HttpData encodeWriteResponse(BatchResult result) {
         return frameMessage(WriteFeaturesResponse.newBuilder()
-                .addAllRevisions(result.listRevisions()).addAllSkipped(listSkippedRows(result))
+                .addAllRevisions(result.listRevisions())
+                .addAllSkipped(listSkippedRows(result))
                 .build());
     }
 
@@ -143,12 +144,20 @@ public enum GrpcCodec implements ApiCodec {
     @Override
     public HttpData encodeDeleteResponse(BatchResult result) {
         return frameMessage(DeleteEntitiesResponse.newBuilder()
-                .setDeletedCount(result.countDeletedEntities()).addAllSkipped(listSkippedRows(result)).build());
-}
+                .setDeletedCount(result.countDeletedEntities())
+                .addAllSkipped(listSkippedRows(result))
+                .build());
+    }
 
-private static List<SkippedRow> listSkippedRows(BatchResult result) {
-return result.listSkippedRows().stream().map(row -> SkippedRow.newBuilder().setIndex(row.index()).setId(row.id()).setReason(row.reason()).build()).toList();
-}
+    private static List<SkippedRow> listSkippedRows(BatchResult result) {
+        return result.listSkippedRows().stream()
+                .map(row -> SkippedRow.newBuilder()
+                        .setIndex(row.index())
+                        .setId(row.id())
+                        .setReason(row.reason())
+                        .build())
+                .toList();
+    }
 
     @Override
     public HttpResponse toResponse(HttpData content) {

@@ -1,8 +1,7 @@
 package io.trimfan.root.api.json;
 
-import io.trimfan.root.api.call.BatchResult;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpResponse;
@@ -17,6 +16,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.root.api.call.ApiCodec;
 import io.trimfan.root.api.call.ApiError;
 import io.trimfan.root.api.call.ApiMethod;
+import io.trimfan.root.api.call.BatchResult;
 import io.trimfan.root.api.call.Compression;
 import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.FeatureResolver;
@@ -24,7 +24,6 @@ import io.trimfan.root.api.call.ScoreArguments;
 import io.trimfan.root.api.call.WriteBatch;
 import io.trimfan.root.scoring.ScoreResult;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -80,9 +79,10 @@ public enum JsonCodec implements ApiCodec {
     @Override
     public HttpData encodeWriteResponse(BatchResult result) {
         ObjectNode response = Json.MAPPER.createObjectNode();
-ArrayNode revisions = response.putArray("revisions");
-result.listRevisions().forEach(revision -> revisions.add(revision == BatchResult.NO_REVISION ? null : revision.toString()));
-return encodeWithSkippedRows(response, result);
+        ArrayNode revisions = response.putArray("revisions");
+        result.listRevisions()
+                .forEach(revision -> revisions.add(revision == BatchResult.NO_REVISION ? null : revision.toString()));
+        return encodeWithSkippedRows(response, result);
     }
 
     @Override
@@ -92,14 +92,19 @@ return encodeWithSkippedRows(response, result);
 
     @Override
     public HttpData encodeDeleteResponse(BatchResult result) {
-        return encodeWithSkippedRows(Json.MAPPER.createObjectNode().put("deleted_count", result.countDeletedEntities()), result);
-}
+        return encodeWithSkippedRows(
+                Json.MAPPER.createObjectNode().put("deleted_count", result.countDeletedEntities()), result);
+    }
 
-private static HttpData encodeWithSkippedRows(ObjectNode response, BatchResult result) {
-ArrayNode skipped = response.putArray("skipped");
-result.listSkippedRows().forEach(row -> skipped.addObject().put("index", row.index()).put("id", Long.toString(row.id())).put("reason", row.reason()));
-return toContent(response);
-}
+    private static HttpData encodeWithSkippedRows(ObjectNode response, BatchResult result) {
+        ArrayNode skipped = response.putArray("skipped");
+        result.listSkippedRows()
+                .forEach(row -> skipped.addObject()
+                        .put("index", row.index())
+                        .put("id", Long.toString(row.id()))
+                        .put("reason", row.reason()));
+        return toContent(response);
+    }
 
     @Override
     public HttpResponse toResponse(HttpData content) {

@@ -1,20 +1,20 @@
 package io.trimfan.root.api.json;
 
-import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
-import io.trimfan.core.value.EventTimes;
-import io.trimfan.store.EntityDeletion;
-import java.util.Arrays;
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
 
 import com.fasterxml.jackson.core.JsonParser;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.value.EventTimes;
 import io.trimfan.core.value.ValueJson;
 import io.trimfan.root.api.call.ApiLimits;
 import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.WriteBatch;
+import io.trimfan.store.EntityDeletion;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class WriteJsonReader {
     private static final String EVENT_TIME_KEY = "event_time_ms";
 
-private @Nullable Scope scope;
+    private @Nullable Scope scope;
     private List<String> groups = List.of();
     private long @Nullable [] ids;
     private boolean hasRows;
     private long eventTimeMillis = NO_EVENT_TIME;
-private @Nullable Long ttlSeconds;
-private @Nullable Long rowId;
-private long rowEventTimeMillis;
+    private @Nullable Long ttlSeconds;
+    private @Nullable Long rowId;
+    private long rowEventTimeMillis;
 
     // Two passes, because the rows can be decoded only after scope and groups, which may follow them.
     EventBatch readWriteRequest(byte[] body, Catalog catalog, WriteBatch.Mode mode) {
@@ -38,12 +38,13 @@ private long rowEventTimeMillis;
                 case "scope" -> scope = readScope(parser);
                 case "groups" -> groups = JsonFields.readNames(parser, key);
                 case EVENT_TIME_KEY -> eventTimeMillis = readEventTime(parser);
-case "ttl_s" -> ttlSeconds = JsonFields.readLong(parser, key);
-case "rows" -> {
+                case "ttl_s" -> ttlSeconds = JsonFields.readLong(parser, key);
+                case "rows" -> {
                     hasRows = true;
                     parser.skipChildren();
                 }
-                default -> throw JsonFields.createUnknownKeyError(key, "scope", "groups", "rows", EVENT_TIME_KEY, "ttl_s");
+                default ->
+                    throw JsonFields.createUnknownKeyError(key, "scope", "groups", "rows", EVENT_TIME_KEY, "ttl_s");
             }
         });
         if (scope == null || !hasRows) {
@@ -65,22 +66,26 @@ case "rows" -> {
             switch (key) {
                 case "scope" -> scope = readScope(parser);
                 case EVENT_TIME_KEY -> eventTimeMillis = readEventTime(parser);
-case "ids" -> ids = JsonFields.readEntityIds(parser, key);
+                case "ids" -> ids = JsonFields.readEntityIds(parser, key);
                 default -> throw JsonFields.createUnknownKeyError(key, "scope", "ids", EVENT_TIME_KEY);
             }
         });
-        return new EventBatch(JsonFields.requireField(scope, "scope"), Arrays.stream(JsonFields.requireField(ids, "ids")).mapToObj(id -> new EntityDeletion(id, eventTimeMillis)).toList());
+        return new EventBatch(
+                JsonFields.requireField(scope, "scope"),
+                Arrays.stream(JsonFields.requireField(ids, "ids"))
+                        .mapToObj(id -> new EntityDeletion(id, eventTimeMillis))
+                        .toList());
     }
 
     private void readRow(JsonParser parser, WriteBatch batch, Catalog catalog) throws IOException {
-rowId = null;
-rowEventTimeMillis = eventTimeMillis;
+        rowId = null;
+        rowEventTimeMillis = eventTimeMillis;
         try {
             JsonFields.readObject(parser, "the row", (key, _) -> {
                 if (key.equals("id")) {
                     rowId = ValueJson.readEntityId(parser, key);
-} else if (key.equals(EVENT_TIME_KEY) && catalog.findFeature(key) == null) {
-rowEventTimeMillis = readEventTime(parser);
+                } else if (key.equals(EVENT_TIME_KEY) && catalog.findFeature(key) == null) {
+                    rowEventTimeMillis = readEventTime(parser);
                 } else {
                     WriteBatch.Field field = batch.getField(key);
                     field.setValue(ValueJson.readValue(parser, field.feature()));
@@ -93,10 +98,10 @@ rowEventTimeMillis = readEventTime(parser);
     }
 
     private static long readEventTime(JsonParser parser) throws IOException {
-return EventTimes.checkMillis(JsonFields.readLong(parser, EVENT_TIME_KEY), EVENT_TIME_KEY);
-}
+        return EventTimes.checkMillis(JsonFields.readLong(parser, EVENT_TIME_KEY), EVENT_TIME_KEY);
+    }
 
-private static Scope readScope(JsonParser parser) throws IOException {
+    private static Scope readScope(JsonParser parser) throws IOException {
         String name = JsonFields.readString(parser, "scope");
         return switch (name) {
             case "user" -> Scope.USER;

@@ -1,6 +1,5 @@
 package io.trimfan.root.api.grpc;
 
-import io.trimfan.root.api.call.WriteBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import io.trimfan.core.column.Column;
 import io.trimfan.root.api.FakeScoringService;
 import io.trimfan.root.api.call.ApiLimits;
 import io.trimfan.root.api.call.FeatureResolver;
+import io.trimfan.root.api.call.WriteBatch;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
