@@ -4,9 +4,11 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.store.backend.StoreFutures.startOperation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.snapshot.RowFetch;
@@ -19,12 +21,17 @@ import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreBackend.Commit;
 import io.trimfan.store.backend.StoreBackend.EncodedFetch;
 import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.change.ChangeOutcome;
+import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
@@ -49,6 +56,27 @@ final class BackedFeatureStore implements FeatureStore {
         this.backend = backend;
         layouts = new LayoutCache(backend);
         writer = backend.createWriter(layouts);
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids) {
+        return startOperation(() -> {
+            checkScope(scope);
+            return backend.fetchRows(scope, ids).thenCompose(encodedRows -> decodeRows(scope, ids, encodedRows));
+        });
+    }
+
+    @Override
+    public StoreScan openScan() {
+        return backend.openScan();
+    }
+
+    @Override
+    public CompletableFuture<?> importEntities(List<GroupLayout> rowLayouts, List<EntityChange> imports) {
+        Map<Long, GroupLayout> layoutsById = Maps.uniqueIndex(Set.copyOf(rowLayouts), GroupLayout::getId);
+        return awaitSync(startOperation(() -> writer.submitChanges(imports.stream()
+                .map(change -> RowChange.ofImport(change, layoutsById))
+                .toList())));
     }
 
     @Override
@@ -97,29 +125,22 @@ final class BackedFeatureStore implements FeatureStore {
     }
 
     @Override
-    public PendingWrite submitRows(Scope scope, List<EntityWrite> writes) {
-        int rowCount = writes.size();
-        long firstRevision = random.nextLong(1, Long.MAX_VALUE - rowCount);
+    public PendingWrite submitRows(Scope scope, List<? extends EntityEvent> events) {
+        long firstRevision = random.nextLong(1, Long.MAX_VALUE - events.size());
         CompletableFuture<Commit> applied = submitChanges(
-                scope,
-                rowCount,
-                index -> RowChange.ofWrite(
-                        scope,
-                        writes.get(index).id(),
-                        firstRevision + index,
-                        writes.get(index).groups()));
-        return new PendingWrite(
-                firstRevision,
-                applied,
-                awaitSync(applied)
-                        .thenApply(_ -> LongStream.range(firstRevision, firstRevision + rowCount)
-                                .toArray()));
+                scope, events.size(), index -> events.get(index).toRowChange(scope, firstRevision + index));
+        return new PendingWrite(firstRevision, applied, awaitSync(applied).thenApply(Commit::outcomes));
     }
 
     @Override
     public CompletableFuture<Integer> deleteEntities(Scope scope, long[] ids) {
-        return awaitSync(submitChanges(scope, ids.length, index -> RowChange.ofDeletion(scope, ids[index])))
-                .thenApply(commit -> commit.existed().cardinality());
+        return submitRows(
+                        scope,
+                        LongStream.of(ids)
+                                .mapToObj(id -> new EntityDeletion(id, EntityEvent.NO_EVENT_TIME))
+                                .toList())
+                .outcomes()
+                .thenApply(outcomes -> Collections.frequency(outcomes, ChangeOutcome.APPLIED_TO_EXISTING));
     }
 
     private CompletableFuture<Commit> submitChanges(

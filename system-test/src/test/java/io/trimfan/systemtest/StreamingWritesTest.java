@@ -1,5 +1,9 @@
 package io.trimfan.systemtest;
 
+import io.trimfan.store.valkey.ValkeyServer;
+import java.io.IOException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -36,14 +40,25 @@ class StreamingWritesTest {
 
     private static TestCluster cluster;
 
+@AutoClose
+private static ValkeyServer valkey;
+
+@TempDir
+static Path valkeyDirectory;
+
     @Parameter
     String storeKind;
 
     private final long startMillis = System.currentTimeMillis() - 60_000;
 
     @BeforeParameterizedClassInvocation
-    static void startCluster(String storeKind) {
-        cluster = TestCluster.start(1, spec -> spec.replicaCount(1).featureStore(createStoreSpec(storeKind)));
+    static void startCluster(String storeKind) throws IOException {
+        StoreSpec store = switch (storeKind) {
+case "sqlite" -> new StoreSpec.Sqlite();
+case "valkey" -> startValkey();
+default -> new StoreSpec.Replicated(1, 0);
+};
+cluster = TestCluster.start(1, spec -> spec.replicaCount(1).featureStore(store));
         cluster.runCommand("catalog", "apply", cluster.writeFile("catalog.json", """
                 {"features":[{"name":"likes","scope":"candidate","type":"int32"},
                              {"name":"shares","scope":"candidate","type":"int32","nullable":true},
@@ -58,9 +73,10 @@ class StreamingWritesTest {
                 .untilAsserted(() -> assertThat(readScore(0)).isEqualTo(UNSCORED));
     }
 
-    private static StoreSpec createStoreSpec(String storeKind) {
-        return new StoreSpec.Sqlite();
-    }
+    private static StoreSpec startValkey() throws IOException {
+valkey = new ValkeyServer(valkeyDirectory, "--appendonly", "yes", "--appendfsync", "always");
+return new StoreSpec.External(valkey.getUri());
+}
 
     @AfterParameterizedClassInvocation
     static void stopCluster() {
