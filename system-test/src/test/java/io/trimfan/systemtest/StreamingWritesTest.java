@@ -1,9 +1,5 @@
 package io.trimfan.systemtest;
 
-import io.trimfan.store.valkey.ValkeyServer;
-import java.io.IOException;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -18,11 +14,15 @@ import io.trimfan.api.v1.WriteFeaturesRequest;
 import io.trimfan.api.v1.WriteFeaturesResponse;
 import io.trimfan.launcher.StoreSpec;
 import io.trimfan.node.Role;
+import io.trimfan.store.valkey.ExternalValkey;
+import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
@@ -40,11 +40,11 @@ class StreamingWritesTest {
 
     private static TestCluster cluster;
 
-@AutoClose
-private static ValkeyServer valkey;
+    @AutoClose
+    private static ExternalValkey valkey;
 
-@TempDir
-static Path valkeyDirectory;
+    @TempDir
+    static Path valkeyDirectory;
 
     @Parameter
     String storeKind;
@@ -54,11 +54,11 @@ static Path valkeyDirectory;
     @BeforeParameterizedClassInvocation
     static void startCluster(String storeKind) throws IOException {
         StoreSpec store = switch (storeKind) {
-case "sqlite" -> new StoreSpec.Sqlite();
-case "valkey" -> startValkey();
-default -> new StoreSpec.Replicated(1, 0);
-};
-cluster = TestCluster.start(1, spec -> spec.replicaCount(1).featureStore(store));
+            case "sqlite" -> new StoreSpec.Sqlite();
+            case "valkey" -> startValkey();
+            default -> new StoreSpec.Replicated(1, 0);
+        };
+        cluster = TestCluster.start(1, spec -> spec.replicaCount(1).featureStore(store));
         cluster.runCommand("catalog", "apply", cluster.writeFile("catalog.json", """
                 {"features":[{"name":"likes","scope":"candidate","type":"int32"},
                              {"name":"shares","scope":"candidate","type":"int32","nullable":true},
@@ -74,9 +74,9 @@ cluster = TestCluster.start(1, spec -> spec.replicaCount(1).featureStore(store))
     }
 
     private static StoreSpec startValkey() throws IOException {
-valkey = new ValkeyServer(valkeyDirectory, "--appendonly", "yes", "--appendfsync", "always");
-return new StoreSpec.External(valkey.getUri());
-}
+        valkey = new ExternalValkey(valkeyDirectory);
+        return new StoreSpec.External(valkey.getUri());
+    }
 
     @AfterParameterizedClassInvocation
     static void stopCluster() {

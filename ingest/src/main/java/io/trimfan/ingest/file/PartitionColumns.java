@@ -63,6 +63,11 @@ final class PartitionColumns implements ColumnResolver {
     }
 
     @Override
+public boolean isEventTime(int slot) {
+return resolver.isEventTime(slot);
+}
+
+@Override
     public void rejectColumnType(int slot, String typeName) {
         resolver.rejectColumnType(slot, typeName);
     }

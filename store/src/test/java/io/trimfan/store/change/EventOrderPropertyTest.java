@@ -32,7 +32,11 @@ class EventOrderPropertyTest {
     private static final List<GroupLayout> LAYOUTS = List.of(createLayout("a"), createLayout("b"));
     private static final Map<Long, GroupLayout> LAYOUTS_BY_ID = Maps.uniqueIndex(LAYOUTS, GroupLayout::getId);
 
-    private enum Kind { WRITE, UPDATE, DELETION }
+    private enum Kind {
+        WRITE,
+        UPDATE,
+        DELETION
+    }
 
     @Property(seed = "1", tries = 500)
     void writesAndUpdatesOfAnExistingEntityCommute(@ForAll long seed) {
@@ -47,7 +51,8 @@ class EventOrderPropertyTest {
     // An update is dropped if it overtakes the write that creates its group again, so it takes a second delivery.
     @Property(seed = "3", tries = 500)
     void allEventsConvergeOnTheSecondDelivery(@ForAll long seed) {
-        assertOrderIndependent(new Random(seed), List.of(Kind.WRITE, Kind.WRITE, Kind.UPDATE, Kind.UPDATE, Kind.DELETION), 2);
+        assertOrderIndependent(
+                new Random(seed), List.of(Kind.WRITE, Kind.WRITE, Kind.UPDATE, Kind.UPDATE, Kind.DELETION), 2);
     }
 
     private static void assertOrderIndependent(Random random, List<Kind> kinds, int deliveryCount) {
@@ -59,7 +64,8 @@ class EventOrderPropertyTest {
         }
         List<EntityEvent> events = new ArrayList<>(deliveries);
         for (int remainingCount = random.nextInt(1, 12); remainingCount > 0; remainingCount--) {
-            events.add(drawEvent(random, drawElement(random, kinds), drawElement(random, LAYOUTS), eventMillis++, expected));
+            events.add(drawEvent(
+                    random, drawElement(random, kinds), drawElement(random, LAYOUTS), eventMillis++, expected));
             if (random.nextBoolean()) {
                 events.add(drawElement(random, events));
             }
@@ -73,20 +79,29 @@ class EventOrderPropertyTest {
         StoredEntity entity = StoredEntity.ABSENT;
         long revision = 1;
         for (EntityEvent event : deliveries) {
-            ChangeRule.Result result = rule.applyChange(entity, event.toRowChange(CANDIDATE, revision++).change(), COMMIT_MILLIS);
+            ChangeRule.Result result = rule.applyChange(
+                    entity, event.toRowChange(CANDIDATE, revision++).change(), COMMIT_MILLIS);
             if (result.outcome().isSkipped()) {
-                assertThat(result.entity().row()).as("the row after the skipped %s", event).isEqualTo(entity.row());
+                assertThat(result.entity().row())
+                        .as("the row after the skipped %s", event)
+                        .isEqualTo(entity.row());
             }
             entity = result.entity();
         }
-        Map<String, FeatureValue> actual = entity.hasRow() ? RowFormat.decode(entity.row(), LAYOUTS_BY_ID::get).toValues() : Map.of();
+        Map<String, FeatureValue> actual = entity.hasRow()
+                ? RowFormat.decode(entity.row(), LAYOUTS_BY_ID::get).toValues()
+                : Map.of();
         assertThat(actual).as("the row after %s", deliveries).isEqualTo(expected);
     }
 
     /** Also applies the event to {@code expected}. */
-    private static EntityEvent drawEvent(Random random, Kind kind, GroupLayout layout, long eventMillis, Map<String, FeatureValue> expected) {
+    private static EntityEvent drawEvent(
+            Random random, Kind kind, GroupLayout layout, long eventMillis, Map<String, FeatureValue> expected) {
         Map<String, FeatureValue> values = new HashMap<>();
-        layout.getFeatures().forEach(feature -> values.put(feature.name(), random.nextInt(4) == 0 ? FeatureValue.NULL : FeatureValue.ofLongs(feature, random.nextInt())));
+        layout.getFeatures()
+                .forEach(feature -> values.put(
+                        feature.name(),
+                        random.nextInt(4) == 0 ? FeatureValue.NULL : FeatureValue.ofLongs(feature, random.nextInt())));
         return switch (kind) {
             case WRITE -> {
                 expected.putAll(values);
@@ -105,11 +120,17 @@ class EventOrderPropertyTest {
     }
 
     private static GroupLayout createLayout(String groupName) {
-        return GroupLayout.of(new FeatureGroup(CANDIDATE, groupName, Stream.of("likes", "shares")
-                .map(name -> Feature.of(groupName + "_" + name, CANDIDATE, ValueType.INT32).asNullable().withGroup(groupName)).toList()));
+        return GroupLayout.of(new FeatureGroup(
+                CANDIDATE,
+                groupName,
+                Stream.of("likes", "shares")
+                        .map(name -> Feature.of(groupName + "_" + name, CANDIDATE, ValueType.INT32)
+                                .asNullable()
+                                .withGroup(groupName))
+                        .toList()));
     }
 
-private static <T> T drawElement(Random random, List<T> elements) {
-return elements.get(random.nextInt(elements.size()));
-}
+    private static <T> T drawElement(Random random, List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
 }
