@@ -3,12 +3,16 @@ package io.trimfan.ingest.file;
 import io.trimfan.core.catalog.ValueType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("NullAway") // Thrift marks even required fields nullable. A file that lacks one is reported corrupt.
 record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elementsFactory) {
+    private static final long JULIAN_DAY_OF_UNIX_EPOCH = 2_440_588;
+
     /** Returns null for a type that is neither a number nor a string. That includes dates and times, whose unit a model must know. */
     static @Nullable ParquetType findType(SchemaElement leaf) {
         // Writers set the older "converted" annotation too wherever it can express the logical type.
@@ -34,6 +40,32 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
         }
         boolean isAlwaysNull = leaf.getLogicalType().isSetUNKNOWN();
         return isAlwaysNull ? ofStrings() : null;
+    }
+
+    /** Returns the type that reads a timestamp as milliseconds since the Unix epoch, or null if it has no time zone. */
+    static @Nullable ParquetType findInstantType(SchemaElement leaf) {
+        if (leaf.getType() == Type.INT96) {
+            // Spark's default: nanoseconds of the day, and then the Julian day.
+            return ofIntegers(ValueType.INT64, reader -> {
+                ByteBuffer bytes =
+                        ByteBuffer.wrap(reader.getBinary().getBytes()).order(ByteOrder.LITTLE_ENDIAN);
+                return Duration.ofNanos(bytes.getLong())
+                        .plusDays(bytes.getInt() - JULIAN_DAY_OF_UNIX_EPOCH)
+                        .toMillis();
+            });
+        }
+        if (!leaf.isSetLogicalType()
+                || !leaf.getLogicalType().isSetTIMESTAMP()
+                || !leaf.getLogicalType().getTIMESTAMP().isIsAdjustedToUTC()) {
+            return null;
+        }
+        long unitsPerMillisecond =
+                switch (leaf.getLogicalType().getTIMESTAMP().getUnit().getSetField()) {
+                    case MILLIS -> 1;
+                    case MICROS -> 1_000;
+                    case NANOS -> 1_000_000;
+                };
+        return ofIntegers(ValueType.INT64, reader -> Math.floorDiv(reader.getLong(), unitsPerMillisecond));
     }
 
     private static @Nullable ParquetType findConvertedType(SchemaElement leaf) {
