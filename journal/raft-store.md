@@ -67,3 +67,14 @@ renames it, so writes do not wait for a flush.
 
 Keys start with a hash of the ID, so a sample is one seek and a short scan. Memory-mapped reads gained nothing: 170 random rows of
 two million took 1.1-1.4 ms with them and 1.3-1.6 ms without, in one run each, during compaction.
+
+## Results, and faults found in review
+
+docs/store.md has the figures for writes. No write failed in any of those runs. Overwriting is slower than loading: with three nodes
+in one process, a million new rows went in at 84,000 to 87,000 per second, and replacing a million at 50,000. The p99 of 137 to
+266 ms at 20,000 writes per second has not been investigated, nor has the restart time of 15 s.
+
+- A node with a full disk first reported its log as lost, so that the others could elect a leader. But its log is intact, and the
+  report lowered their floors: an old disk beside a lagging node could then lose writes. It now counts as down.
+- Peer frames had no checksum. Ratis computes its own only when it writes the log, so a bit flipped in transit would have stayed.
+- Each killed node left a copy of RocksDB's library in the temporary directory. It is now deleted as soon as it is loaded.

@@ -149,7 +149,7 @@ final class IdentityTest {
             assertThatThrownBy(() -> StoreStatusClient.fetchStatus(address, Credentials.generate(null)))
                     .hasMessageContaining("TLS");
             assertThatThrownBy(() -> StoreStatusClient.fetchStatus(address, Credentials.generate(createTlsFiles())))
-                    .hasMessageContaining("PKIX");
+                    .hasMessageContaining("certification path");
         }
     }
 

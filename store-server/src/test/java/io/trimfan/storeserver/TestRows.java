@@ -31,13 +31,14 @@ public final class TestRows {
     private static final GroupLayout LAYOUT =
             GroupLayout.of(new FeatureGroup(Scope.CANDIDATE, "topics", List.of(FEATURE)));
 
-    static final PackedGroup GROUP = PackedGroup.of(LAYOUT, Map.of(FEATURE.name(), FeatureValue.ofLongs(FEATURE, new long[128])));
+    static final PackedGroup GROUP =
+            PackedGroup.of(LAYOUT, Map.of(FEATURE.name(), FeatureValue.ofLongs(FEATURE, new long[128])));
 
-private TestRows() {}
+    private TestRows() {}
 
     /** Returns the write of a row of about 1 KB. */
     public static EntityChange createWrite(long id, long revision) {
-        
+
         return EntityChange.ofWrite(Scope.CANDIDATE, id, RowFormat.encode(revision, List.of(GROUP)));
     }
 

@@ -3,7 +3,9 @@ package io.trimfan.storeserver.state;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +21,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -39,6 +42,14 @@ final class Database implements AutoCloseable {
     private static final int BLOOM_BITS_PER_KEY = 10;
 
     static {
+        // By default RocksDB deletes its extracted library at exit, so every killed process would leave a copy.
+        try {
+            Path libraryDirectory = Files.createTempDirectory("trimfan-rocksdb");
+            NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toString());
+            FileUtils.deleteFully(libraryDirectory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         RocksDB.loadLibrary();
     }
 
