@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.trimfan</groupId>
     <artifactId>trimfan</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>trimfan-reuse</artifactId>
   <description>Row reuse: a leaf's cache of trimmed rows, a root's mirror of it, and the payloads that refer to it.</description>

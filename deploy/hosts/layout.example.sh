@@ -7,6 +7,9 @@ secrets=/etc/trimfan
 registry_hosts=(registry{0..2})
 root_hosts=(root{0..1})
 
+# Hosts that run no node, and only need cluster.yaml.
+client_hosts=(driver0)
+
 # The voters of the feature store. Every three are a shard. This list must not change after the first start.
 store_hosts=(store{0..2})
 # Listeners add read capacity, and take the shards in rotation. Add new ones at the end.

@@ -11,7 +11,7 @@ resources:
   - partitions/p1
 images:
   - name: trimfan
-    newTag: 0.1.0
+    newTag: 0.2.0
 configMapGenerator:
   - name: trimfan
     literals:

@@ -136,7 +136,7 @@ final class NodeProcess {
     }
 
     /** Returns the last lines, without stack frames, which would displace the messages. */
-    private String readLogTail() {
+    String readLogTail() {
         try {
             long offset = Math.max(0, Files.size(logFile) - LOG_TAIL_BYTES);
             List<String> lines = MoreFiles.asByteSource(logFile)

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReleaseArchiveTest {
     private static final Duration SCRIPT_TIMEOUT = Duration.ofMinutes(10);
+    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([\\w./-]+)[#)]");
 
     @TempDir
     private Path directory;
@@ -32,6 +35,11 @@ class ReleaseArchiveTest {
         runScript("tar --extract --strip-components=1 --file \"$(\"$CHECKOUT/bin/release\")\"")
                 .assertSuccess();
 
+        assertThat(directory.resolve("api/src/main/proto/trimfan/v1/scoring.proto"))
+                .exists();
+        assertThat(directory.resolve("client")).isDirectoryContaining("glob:**trimfan-client-*.jar");
+        assertThat(findBrokenLinks()).isEmpty();
+
         Cli.Result demo = runScript("bin/trimfan demo --keep").assertSuccess();
 
         assertThat(demo.stdout()).contains("canary", "rollback", ": 0 wrong", "PASSED");
@@ -47,6 +55,22 @@ class ReleaseArchiveTest {
             assertThat(runScript("TRIMFAN_PORT=many bin/trimfan " + role).stderr())
                     .contains("'many' is not an int");
         }
+    }
+
+    private List<String> findBrokenLinks() throws IOException {
+        List<String> brokenLinks = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                RELATIVE_LINK
+                        .matcher(Files.readString(page))
+                        .results()
+                        .map(match -> match.group(1))
+                        .filter(link -> !Files.exists(page.resolveSibling(link)))
+                        .forEach(link -> brokenLinks.add(directory.relativize(page) + ": " + link));
+            }
+        }
+        return brokenLinks;
     }
 
     private Cli.Result runScript(String script) throws IOException, InterruptedException {

@@ -4,11 +4,14 @@ import io.trimfan.cli.OutputOption;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.launcher.LocalCluster;
+import io.trimfan.launcher.ValkeyMigration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "start",
@@ -19,6 +22,9 @@ import picocli.CommandLine.Mixin;
             "With --directory alone, start the stopped processes of the cluster in D, with their data."
         })
 final class ClusterStartCommand implements Runnable {
+    @Spec
+    private CommandSpec command;
+
     @Mixin
     private DirectoryOption directory;
 
@@ -46,6 +52,12 @@ final class ClusterStartCommand implements Runnable {
         if (newCluster != null && !LocalCluster.existsIn(directory.path)) {
             return LocalCluster.create(newCluster.toSpec(directory.path), Set.of());
         }
+        ValkeyMigration.migrateStore(directory.path)
+                .ifPresent(counts -> command.commandLine()
+                        .getErr()
+                        .printf(
+                                "Copied %,d user rows and %,d candidate rows from Valkey to the replicated feature store.%n",
+                                counts.userRowCount(), counts.candidateRowCount()));
         LocalCluster cluster = directory.openCluster();
         if (newCluster != null && !cluster.getSpec().equals(newCluster.toSpec(directory.path))) {
             throw new TrimfanException(

@@ -18,7 +18,8 @@ final class NodeProcess {
     private static final Duration GET_TIMEOUT = Duration.ofSeconds(2);
 
     /** Nodes restart often and carry little load, so the optimizing compiler would use most of the CPU time. */
-    private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -Xms64m -Xmx768m -Djava.io.tmpdir=/run";
+    private static final String JAVA_OPTIONS =
+            "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -Xms64m -Xmx768m -Djava.io.tmpdir=/run";
 
     /** The executable, and the directory with the logs and {@code secrets/admin.json}. */
     record Installation(Path executable, Path directory) {
