@@ -1,0 +1,136 @@
+package io.trimfan.store.change;
+
+import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.RowFormat;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.store.EntityDeletion;
+import io.trimfan.store.EntityEvent;
+import io.trimfan.store.EntityUpdate;
+import io.trimfan.store.EntityWrite;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** Compares shuffled and redelivered events with a map to which they were applied once, in the order of their times. */
+class EventOrderPropertyTest {
+    private static final long ID = 17;
+    private static final long COMMIT_MILLIS = 1_800_000_000_000L;
+    private static final List<GroupLayout> LAYOUTS = List.of(createLayout("a"), createLayout("b"));
+    private static final Map<Long, GroupLayout> LAYOUTS_BY_ID = Maps.uniqueIndex(LAYOUTS, GroupLayout::getId);
+
+    private enum Kind {
+        WRITE,
+        UPDATE,
+        DELETION
+    }
+
+    @Property(seed = "1", tries = 500)
+    void writesAndUpdatesOfAnExistingEntityCommute(@ForAll long seed) {
+        assertOrderIndependent(new Random(seed), List.of(Kind.WRITE, Kind.UPDATE, Kind.UPDATE), 1);
+    }
+
+    @Property(seed = "2", tries = 500)
+    void writesAndDeletionsCommute(@ForAll long seed) {
+        assertOrderIndependent(new Random(seed), List.of(Kind.WRITE, Kind.WRITE, Kind.DELETION), 1);
+    }
+
+    // An update is dropped if it overtakes the write that creates its group again, so it takes a second delivery.
+    @Property(seed = "3", tries = 500)
+    void allEventsConvergeOnTheSecondDelivery(@ForAll long seed) {
+        assertOrderIndependent(
+                new Random(seed), List.of(Kind.WRITE, Kind.WRITE, Kind.UPDATE, Kind.UPDATE, Kind.DELETION), 2);
+    }
+
+    private static void assertOrderIndependent(Random random, List<Kind> kinds, int deliveryCount) {
+        Map<String, FeatureValue> expected = new HashMap<>();
+        long eventMillis = COMMIT_MILLIS - 1000;
+        List<EntityEvent> deliveries = new ArrayList<>();
+        for (GroupLayout layout : LAYOUTS) {
+            deliveries.add(drawEvent(random, Kind.WRITE, layout, eventMillis++, expected));
+        }
+        List<EntityEvent> events = new ArrayList<>(deliveries);
+        for (int remainingCount = random.nextInt(1, 12); remainingCount > 0; remainingCount--) {
+            events.add(drawEvent(
+                    random, drawElement(random, kinds), drawElement(random, LAYOUTS), eventMillis++, expected));
+            if (random.nextBoolean()) {
+                events.add(drawElement(random, events));
+            }
+        }
+        for (int delivery = 0; delivery < deliveryCount; delivery++) {
+            Collections.shuffle(events, random);
+            deliveries.addAll(events);
+        }
+
+        ChangeRule rule = new ChangeRule(LAYOUTS_BY_ID::get);
+        StoredEntity entity = StoredEntity.ABSENT;
+        long revision = 1;
+        for (EntityEvent event : deliveries) {
+            ChangeRule.Result result = rule.applyChange(
+                    entity, event.toRowChange(CANDIDATE, revision++).change(), COMMIT_MILLIS);
+            if (result.outcome().isSkipped()) {
+                assertThat(result.entity().row())
+                        .as("the row after the skipped %s", event)
+                        .isEqualTo(entity.row());
+            }
+            entity = result.entity();
+        }
+        Map<String, FeatureValue> actual = entity.hasRow()
+                ? RowFormat.decode(entity.row(), LAYOUTS_BY_ID::get).toValues()
+                : Map.of();
+        assertThat(actual).as("the row after %s", deliveries).isEqualTo(expected);
+    }
+
+    /** Also applies the event to {@code expected}. */
+    private static EntityEvent drawEvent(
+            Random random, Kind kind, GroupLayout layout, long eventMillis, Map<String, FeatureValue> expected) {
+        Map<String, FeatureValue> values = new HashMap<>();
+        layout.getFeatures()
+                .forEach(feature -> values.put(
+                        feature.name(),
+                        random.nextInt(4) == 0 ? FeatureValue.NULL : FeatureValue.ofLongs(feature, random.nextInt())));
+        return switch (kind) {
+            case WRITE -> {
+                expected.putAll(values);
+                yield new EntityWrite(ID, List.of(PackedGroup.of(layout, values)), eventMillis, Map.of());
+            }
+            case UPDATE -> {
+                String name = drawElement(random, layout.getFeatures()).name();
+                expected.replace(name, values.get(name));
+                yield new EntityUpdate(ID, Map.of(layout, Map.of(name, values.get(name))), eventMillis);
+            }
+            case DELETION -> {
+                expected.clear();
+                yield new EntityDeletion(ID, eventMillis);
+            }
+        };
+    }
+
+    private static GroupLayout createLayout(String groupName) {
+        return GroupLayout.of(new FeatureGroup(
+                CANDIDATE,
+                groupName,
+                Stream.of("likes", "shares")
+                        .map(name -> Feature.of(groupName + "_" + name, CANDIDATE, ValueType.INT32)
+                                .asNullable()
+                                .withGroup(groupName))
+                        .toList()));
+    }
+
+    private static <T> T drawElement(Random random, List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}
