@@ -47,4 +47,29 @@ load average near 80 on 32 cores.
 | Counting a window with one or two samples in full | 2 of 30,000 fault schedules had a refusal: successive faults made one partition's few answers ever later. Such a window now counts in thirds, and 30,000 schedules had none. |
 | Requiring that weight from one stage | A link of 25 per second completed 195 requests, against its test's limit of 200, although the mean of 12 seeds stayed at 207. The weight is now summed over all stages, which a slow link delays together. |
 | Hedging any replica that is silent for a fifth of the timeout | A link of 25 per second fell below its test's limit. Silence now has to exceed the replica's own hedge delay. |
-| Ignoring a request until its body is decoded | It passed every simulation. A real root that was short of CPU read bodies after their deadline, answered them in 1 ms, and refused nothing for 3 s. Uploads are now a stage, and count under overload. |
+| Ignoring a request until its body is decoded | It passed every simulation. A real root that was short of CPU read bodies after their deadline, answered them in 1 ms, and refused nothing for 3 s. Uploads became a stage, which failed too; see below. |
+
+## Uploads are the client's time
+
+With uploads as a stage, a client whose bodies came 200 ms after their headers made an idle root refuse 91% of another client's
+requests. Now it refuses none. A request counts from the end of its upload until its response is encoded, so a busy API thread shows
+as a growing response latency. That replacement has a unit test, but was not measured on a root that is short of CPU.
+
+## Recorded delays
+
+`RecordedDelays` replays 30 s of a probe on virtual machines: a root of 4 cores sent 25 kB every 10 ms to each of 80 leaves on 40
+machines of 2 cores, which spun for 200 microseconds and answered with 3.7 kB. It is the worst of eight recordings. Over its whole
+minute, round trips had a median of 6 ms, a p99 of 36 and a maximum of 196; the other seven had a p99 of 7 to 10 ms.
+
+Replayed delays do not depend on the load, so every refusal is a mistake. Refusals of about 2,970 requests, with one seed:
+
+| Round trips multiplied by | 1 | 2 | 3 | 4 |
+| --- | ---: | ---: | ---: | ---: |
+| This controller, before the upload stage was removed | 0 | 220 | 1,179 | 1,842 |
+| Lowest latency of the slowest stage (not adopted) | 0 | 0 | 103 | 270 |
+
+**So slow machines still cause refusals.** The second design took each stage's minimum in a window instead of its median, with one
+baseline that follows the usual latency. But the minimum understates a queue that two replicas share: with saturated leaves and a
+40 ms deadline, as little as 31% of the goodput completed. Adding the mean latency of complete responses fixed that, and most of its
+settings refused 500 to 1,100 in the last column. Each of 13 settings failed at least two cases of `OverloadTest` and
+`SaturatedLinkTest`.

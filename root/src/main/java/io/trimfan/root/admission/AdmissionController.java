@@ -1,32 +1,55 @@
 package io.trimfan.root.admission;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.trimfan.root.admission.QueueMonitor.Sample;
-import java.util.Comparator;
+import io.trimfan.root.admission.QueueMonitor.Delay;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses requests only when that lets the others finish in time. Thread-safe.
+ * Refuses the excess under overload, so that the other requests finish in time. Thread-safe.
  *
- * <p>Every window of responses gives one signal, the <i>bottleneck latency</i>: the lowest latency of the slowest stage. The
- * stages are the event loops, the store, each partition, and the whole of a complete response. {@link CostLimit} turns that
- * signal into a limit on the requests in progress. See journal/admission.md.
+ * <p>A {@link QueueMonitor} measures the queueing delay at the root's lanes, at the store, at each partition and of whole
+ * responses. Overload begins when one of them is long and keeps growing. A dead stage gives no samples, a slow one a
+ * constant delay, and a stalled connection too few samples to move a median, so none of those causes a refusal.
+ *
+ * <p>Under overload, a limit applies to the total cost of the requests in progress. By Little's law, changing it by the
+ * throughput times some duration changes the queueing delay by that duration, so each window moves the longest delay
+ * towards its target. Overload ends when the limit has stopped refusing. See journal/admission.md.
  */
 public final class AdmissionController {
     static final int MAX_REQUEST_COUNT = 1024;
 
+    /** The share of the timeout that the longest queueing delay must exceed for overload to begin. */
+    private static final double OVERLOAD_DELAY_SHARE = 0.5;
+
+    /** A pause or a slowdown raises the delay in at most two windows. */
+    private static final int OVERLOAD_GROWTH_COUNT = 3;
+
+    /** Larger requests wait longer than the median, and a response can wait for the same link again. */
+    private static final double TARGET_DELAY_SHARE = 0.22;
+
+    /** The part of the error that is corrected within one request's latency. */
+    private static final double GAIN = 0.7;
+
+    private static final long RECOVERY_NANOS = SECONDS.toNanos(1);
+
+    /** A request waits for its lane to start, after its fetch, and for its partitions' two round trips. */
+    private static final int LANE_WAITS_PER_REQUEST = 4;
+
     private final LongSupplier clock;
     private final RowMemory rowMemory;
-    private final QueueMonitor eventLoopQueue = new QueueMonitor();
-    private final QueueMonitor storeQueue = new QueueMonitor();
+    private final QueueMonitor laneQueue = new QueueMonitor(/* measuresWait= */ true);
+    private final QueueMonitor storeQueue = new QueueMonitor(/* measuresWait= */ false);
+    private final QueueMonitor responseQueue = new QueueMonitor(/* measuresWait= */ false);
     private final Map<String, QueueMonitor> partitionQueues = new ConcurrentHashMap<>();
-
-    @GuardedBy("this")
-    private final CostLimit limit = new CostLimit();
 
     @GuardedBy("this")
     private ResponseWindow window;
@@ -37,6 +60,20 @@ public final class AdmissionController {
     @GuardedBy("this")
     private long activeCost;
 
+    /** Whether the latest request has overlapped with no other. */
+    @GuardedBy("this")
+    private boolean lone;
+
+    /** Infinite outside overload. */
+    @GuardedBy("this")
+    private double costLimit = Double.POSITIVE_INFINITY;
+
+    @GuardedBy("this")
+    private double meanCost = 1;
+
+    @GuardedBy("this")
+    private long lastRefusalNanos;
+
     public AdmissionController(LongSupplier clock, MemoryBudget rowBudget) {
         this.clock = clock;
         rowMemory = new RowMemory(rowBudget);
@@ -44,13 +81,14 @@ public final class AdmissionController {
     }
 
     /** Returns null at the limit. The permit counts only once its request is decoded, since a client can stall the upload. */
-    public @Nullable RequestPermit tryAdmit() {
+    public synchronized @Nullable RequestPermit tryAdmit() {
+        window.recordArrival();
         return hasCapacity() ? new RequestPermit(this, rowMemory) : null;
     }
 
     /** Returns the monitor for the answers of all leaves of {@code partition}. */
     public QueueMonitor getPartitionQueue(String partition) {
-        return partitionQueues.computeIfAbsent(partition, _ -> new QueueMonitor());
+        return partitionQueues.computeIfAbsent(partition, _ -> new QueueMonitor(/* measuresWait= */ false));
     }
 
     /** Returns the monitor for the time until the store has answered all of a request's lookups. */
@@ -58,56 +96,102 @@ public final class AdmissionController {
         return storeQueue;
     }
 
-    QueueMonitor getEventLoopQueue() {
-        return eventLoopQueue;
-    }
-
     public synchronized boolean isOverloaded() {
-        return limit.isActive();
+        return Double.isFinite(costLimit);
     }
 
     /** Returns the limit in requests of the mean cost. */
     public synchronized int getLimit() {
-        return (int) Math.min(MAX_REQUEST_COUNT, Math.ceil(limit.getRequestCount()));
+        return (int) Math.min(MAX_REQUEST_COUNT, Math.ceil(costLimit / meanCost));
     }
 
     long getNanoTime() {
         return clock.getAsLong();
     }
 
-    synchronized boolean hasCapacity() {
-        return limit.allowsRequest(activeCost, getNanoTime()) && activeCount < MAX_REQUEST_COUNT;
-    }
-
     synchronized boolean tryStartRequest(long cost) {
         if (!hasCapacity()) {
             return false;
         }
-        window.recordArrival();
+        lone = activeCount == 0;
         activeCount++;
         activeCost += cost;
         return true;
     }
 
     /** A request that is not {@code complete} may have waited for a timeout, which says nothing about queues. */
-    synchronized void finishRequest(RequestPermit.Share share, boolean complete) {
+    synchronized void finishRequest(RequestPermit.Share share, long laneWaitNanos, boolean complete) {
         long nowNanos = getNanoTime();
         activeCount--;
         activeCost -= share.cost();
         if (share.hasSlowUpload()) {
             return;
         }
-        window.addResponse(share, complete, nowNanos);
+        laneQueue.recordLatency(LANE_WAITS_PER_REQUEST * laneWaitNanos);
+        if (complete) {
+            responseQueue.recordLatency(nowNanos - share.startNanos());
+        }
+        window.addResponse(share, complete, lone, nowNanos);
         if (window.isFull()) {
-            limit.update(window, sampleBottleneck(), nowNanos);
-            window = new ResponseWindow(nowNanos);
+            closeWindow(nowNanos);
         }
     }
 
-    private Sample sampleBottleneck() {
-        return Stream.concat(Stream.of(eventLoopQueue, storeQueue), partitionQueues.values().stream())
-                .map(QueueMonitor::takeSample)
-                .max(Comparator.comparingLong(Sample::minLatencyNanos))
-                .orElseThrow();
+    synchronized boolean hasCapacity() {
+        if (activeCost >= costLimit) {
+            lastRefusalNanos = getNanoTime();
+            return false;
+        }
+        if (isOverloaded() && getNanoTime() - lastRefusalNanos > RECOVERY_NANOS) {
+            costLimit = Double.POSITIVE_INFINITY;
+        }
+        return activeCount < MAX_REQUEST_COUNT;
+    }
+
+    @GuardedBy("this")
+    private void closeWindow(long nowNanos) {
+        double timeoutNanos = window.getTimeoutNanos();
+        double targetNanos = TARGET_DELAY_SHARE * timeoutNanos;
+        double overloadNanos = OVERLOAD_DELAY_SHARE * timeoutNanos;
+        double maxDelayNanos = 0;
+        boolean growing = false;
+        double growthWeight = 0;
+        for (QueueMonitor queue : Iterables.concat(
+                List.of(uploadQueue, laneQueue, storeQueue, responseQueue), partitionQueues.values())) {
+            Delay delay = queue.closeWindow(window, targetNanos, isOverloaded());
+            maxDelayNanos = Math.max(maxDelayNanos, delay.nanos());
+            growthWeight += delay.growthWeight();
+            // While every response is complete, a brief rise may be a random burst that will pass.
+            growing |= delay.nanos() > overloadNanos
+                    && delay.growthCount() >= OVERLOAD_GROWTH_COUNT
+                    && (window.hasIncompleteResponse() || delay.excessCount() >= 2 * OVERLOAD_GROWTH_COUNT);
+        }
+        // Successive faults of one partition can also make its few answers ever later.
+        growing &= growthWeight >= OVERLOAD_GROWTH_COUNT;
+        // Hedges hide a slow replica, whose late answers then say nothing about the requests.
+        if (window.getLatencyNanos() <= overloadNanos) {
+            growing = false;
+            maxDelayNanos = Math.min(maxDelayNanos, window.getLatencyNanos());
+        }
+        // Without arrivals a backlog is draining, although each of its responses is later than the previous one.
+        if ((growing && window.hasArrival()) || isOverloaded()) {
+            lastRefusalNanos = isOverloaded() ? lastRefusalNanos : nowNanos;
+            meanCost = window.getMeanCost();
+            costLimit = Math.max(meanCost, computeLimit(targetNanos - maxDelayNanos, maxDelayNanos > overloadNanos));
+        }
+        window = new ResponseWindow(nowNanos);
+    }
+
+    /** Returns the limit that changes the queueing delay by {@code errorNanos}. */
+    @GuardedBy("this")
+    private double computeLimit(double errorNanos, boolean farAboveTarget) {
+        double throughput = window.getThroughput();
+        if (farAboveTarget) {
+            // These requests started before the latest corrections, so the error is relative to what was in progress.
+            double estimate = throughput * (window.getLatencyNanos() + errorNanos);
+            return isOverloaded() ? costLimit + GAIN * Math.min(0, Math.max(0, estimate) - costLimit) : estimate;
+        }
+        return costLimit
+                + GAIN * throughput * errorNanos * Math.min(1, window.getLengthNanos() / window.getLatencyNanos());
     }
 }

@@ -47,6 +47,9 @@ public final class RequestPermit implements Permit {
     @GuardedBy("this")
     private @Nullable Share share;
 
+    @GuardedBy("this")
+    private long maxLaneWaitNanos;
+
     RequestPermit(AdmissionController controller, RowMemory rowMemory) {
         this.controller = controller;
         admissionNanos = controller.getNanoTime();
@@ -83,13 +86,9 @@ public final class RequestPermit implements Permit {
                 bodyNanos, timeoutNanos, bodyNanos - admissionNanos > timeoutNanos / 2, cost, partitionCount, memory);
     }
 
-    /** Records how long the request waited for its event loop. After half of the timeout, newer requests had precedence. */
-    public synchronized void recordEventLoopWait(long waitNanos) {
-        if (waitNanos > requireNonNull(share).timeoutNanos / 2) {
-            controller.getEventLoopQueue().recordExpiry(waitNanos);
-        } else {
-            controller.getEventLoopQueue().recordLatency(waitNanos);
-        }
+    /** Records how long one of the request's tasks waited for its lane after it was due. */
+    public synchronized void recordLaneWait(long waitNanos) {
+        maxLaneWaitNanos = Math.max(maxLaneWaitNanos, waitNanos);
     }
 
     /** Counts the fetched rows, or throws {@link Code#RESOURCE_EXHAUSTED} or {@link Code#TOO_LARGE}. */
@@ -109,7 +108,7 @@ public final class RequestPermit implements Permit {
     public synchronized void release() {
         if (share != null) {
             share.memory.close();
-            controller.finishRequest(share, isComplete);
+            controller.finishRequest(share, maxLaneWaitNanos, isComplete);
             share = null;
         }
     }

@@ -2,38 +2,37 @@ package io.trimfan.root.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.LongSummaryStatistics;
-
 /** The responses of one measurement period. Not thread-safe. */
 final class ResponseWindow {
     private static final long MIN_LENGTH_NANOS = MILLISECONDS.toNanos(50);
     private static final int MIN_RESPONSE_COUNT = 4;
 
     /** A caller with an unattainable deadline must not lower the limit for everyone else. */
-    private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
+    private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
 
     private final long startNanos;
-    private final LongSummaryStatistics completeLatencies = new LongSummaryStatistics();
     private long lengthNanos;
     private int responseCount;
     private double costSum;
     private double weightedLatencySum;
     private double logTimeoutSum;
+    private boolean hasIncompleteResponse;
+    private boolean hasLoneRequest;
     private boolean hasArrival;
 
     ResponseWindow(long startNanos) {
         this.startNanos = startNanos;
     }
 
-    void addResponse(RequestPermit.Share share, boolean complete, long nowNanos) {
-        if (complete) {
-            completeLatencies.accept(nowNanos - share.startNanos());
-        }
+    /** {@code lone} tells that the request overlapped with no other. */
+    void addResponse(RequestPermit.Share share, boolean complete, boolean lone, long nowNanos) {
         lengthNanos = nowNanos - startNanos;
         responseCount++;
         costSum += (double) share.cost();
         weightedLatencySum += (double) share.cost() * (nowNanos - share.startNanos());
         logTimeoutSum += Math.log((double) Math.max(share.timeoutNanos(), MIN_TIMEOUT_NANOS));
+        hasIncompleteResponse |= !complete;
+        hasLoneRequest |= lone;
     }
 
     void recordArrival() {
@@ -52,18 +51,16 @@ final class ResponseWindow {
         return lengthNanos;
     }
 
-    /** Whether responses take so long that a longer queue would make them fail. */
-    boolean isNearTimeout() {
-        return getLatencyNanos() > getTimeoutNanos() / 2;
+    int getResponseCount() {
+        return responseCount;
     }
 
-    /** Returns the mean latency of the complete responses, or 0 if there are none. */
-    double getCompleteLatencyNanos() {
-        return completeLatencies.getAverage();
+    boolean hasIncompleteResponse() {
+        return hasIncompleteResponse;
     }
 
-    double getCost() {
-        return costSum;
+    boolean hasLoneRequest() {
+        return hasLoneRequest;
     }
 
     double getMeanCost() {

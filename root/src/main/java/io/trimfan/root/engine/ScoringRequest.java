@@ -68,7 +68,7 @@ final class ScoringRequest implements FanOut.Listener {
 
     private void start(long submitNanos) {
         context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
-        permit.recordEventLoopWait(getNanoTime() - submitNanos);
+        permit.recordLaneWait(getNanoTime() - submitNanos);
         requestId = lane.random().nextLong();
         fetchNanos = getNanoTime();
         fetchSnapshot();
@@ -89,9 +89,7 @@ final class ScoringRequest implements FanOut.Listener {
         RowLookup user = lookup.user();
         RowLookup candidates = lookup.candidates();
         CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
-        if (!fetch.isDone()) {
-            var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
-        }
+        var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
         long maxWaitNanos = (responseDueNanos - startNanos) * 2 / 3;
         lane.runWhenDone(
@@ -101,7 +99,8 @@ final class ScoringRequest implements FanOut.Listener {
                 () -> runStep(() -> {
                     long elapsedNanos = getNanoTime() - startNanos;
                     context.metrics().recordStage(Stage.FETCH, elapsedNanos);
-                    FetchedRows userRows = user.collectRows();
+                    permit.recordLaneWait(elapsedNanos - maxWaitNanos);
+FetchedRows userRows = user.collectRows();
                     FetchedRows candidateRows = candidates.collectRows();
                     if (!userRows.failedIndexes().isEmpty()) {
                         fetchError = user.describeFailure();

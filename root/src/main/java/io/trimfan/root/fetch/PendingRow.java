@@ -1,5 +1,6 @@
 package io.trimfan.root.fetch;
 
+import org.jspecify.annotations.Nullable;
 import io.trimfan.store.EntityKey;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,9 @@ final class PendingRow {
 
     /** Is empty if the fetch has failed. */
     final CompletableFuture<Optional<CacheEntry>> entry = new CompletableFuture<>();
+
+    /** Why the fetch has failed. Set before {@link #entry} completes. */
+    volatile @Nullable Throwable failure;
 
     /** Whether the row may have changed since the start. The lock of the {@link RowTable} guards it. */
     boolean changed;

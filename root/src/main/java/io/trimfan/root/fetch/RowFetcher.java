@@ -52,6 +52,7 @@ final class RowFetcher {
         // Waiting requests resume first, which keeps the insertions off their critical path.
         for (int index = 0; index < rows.size(); index++) {
             PendingRow row = rows.get(index);
+            row.failure = failure == null ? reads.get(index).failure() : failure;
             row.entry.complete(
                     failure == null ? createEntry(reads.get(index), row.startNanos, nowNanos) : Optional.empty());
         }

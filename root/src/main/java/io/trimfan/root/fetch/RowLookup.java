@@ -1,5 +1,6 @@
 package io.trimfan.root.fetch;
 
+import java.util.Objects;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.store.backend.StoreFutures;
@@ -52,11 +53,8 @@ public final class RowLookup {
     /** Returns why {@link #collectRows} lists failed rows. */
     public String describeFailure() {
         return misses.stream()
-                .map(miss -> miss.row.call().rows)
-                .filter(fetch -> fetch.state() == Future.State.FAILED)
-                .map(fetch -> fetch.exceptionNow().toString())
-                .findFirst()
-                .orElse("the feature store did not answer before the fetch timeout");
+                .map(miss -> miss.row.failure).filter(Objects::nonNull).map(Throwable::toString).findFirst()
+                .orElse("the feature store returned no current row before the fetch timeout");
     }
 
     /** Ends the lookup with the rows that have arrived. The others count as failed. */

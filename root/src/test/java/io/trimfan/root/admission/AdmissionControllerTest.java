@@ -96,28 +96,44 @@ class AdmissionControllerTest {
         nowNanos += TIMEOUT_NANOS;
         queue.forEach(RequestPermit::release);
         queue.clear();
-        assertThat(Stream.generate(controller::tryAdmit).limit(200)).containsNull();
+        assertThat(Stream.generate(controller::tryAdmit).limit(200)).doesNotContainNull();
 
         offerLoad(500, 1500);
         assertThat(offerLoad(500, 1000)).isEqualTo(new Outcome(500, 0));
     }
 
-    /** The root reads each call's headers at once, and one body per millisecond. */
     @Test
-    void queueOfUnreadBodiesIsOverload() {
+    void bodiesThatArriveAfterTheirDeadlineAreNotOverload() {
+        offerLoad(100, 500);
+        for (int index = 0; index < 300; index++) {
+            queue.add(requireNonNull(controller.tryAdmit()));
+            nowNanos += MILLISECONDS.toNanos(10);
+            if (queue.size() == 20) {
+                RequestPermit permit = queue.remove();
+                permit.acceptBody();
+                permit.start(QUERY, 40, Catalog.EMPTY);
+                permit.release();
+            }
+            assertThat(controller.isOverloaded()).isFalse();
+        }
+    }
+
+    /** Scoring takes no time, and the root encodes one response per millisecond. */
+    @Test
+    void queueOfUnencodedResponsesIsOverload() {
         int timelyCount = 0;
         for (int millis = 0; millis < 3000; millis++) {
-            Stream.generate(controller::tryAdmit)
-                    .limit(2)
-                    .filter(Objects::nonNull)
-                    .forEach(queue::add);
+            Stream.generate(controller::tryAdmit).limit(2).filter(Objects::nonNull).forEach(permit -> {
+                permit.acceptBody();
+                permit.start(QUERY, 40, Catalog.EMPTY);
+                permit.finishScoring(true);
+                queue.add(permit);
+            });
             nowNanos += MILLISECONDS.toNanos(1);
             RequestPermit permit = queue.poll();
             if (permit != null) {
-                boolean timely = nowNanos - permit.getAdmissionNanos() < TIMEOUT_NANOS;
-                permit.start(QUERY, 40, Catalog.EMPTY);
-                permit.finishScoring(timely);
-                timelyCount += timely && millis >= 1000 ? 1 : 0;
+                permit.release();
+                timelyCount += nowNanos - permit.getAdmissionNanos() < TIMEOUT_NANOS && millis >= 1000 ? 1 : 0;
             }
         }
 

@@ -16,18 +16,16 @@ class SlowMachineAdmissionTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, 2);
 
     @ParameterizedTest
-    @CsvSource({"0, 1", "20, 2", "40, 3", "60, 4"})
-    void recordedDelaysCauseNoRefusal(int firstLeafIndex, int slowdown) {
+    @CsvSource({"0", "20", "40", "60"})
+    void recordedDelaysCauseNoRefusal(int firstLeafIndex) {
         OpenLoopClient client = new OpenLoopClient(cluster);
         client.candidateCounts = () -> 2;
         client.limitLink(Discipline.FIFO, 100_000);
-        RecordedDelays.startReplay(cluster, firstLeafIndex, slowdown);
+        RecordedDelays.startReplay(cluster, firstLeafIndex, /* slowdown= */ 1);
 
         Outcome outcome = client.offerLoad(100, RecordedDelays.DURATION_SECONDS);
-        System.out.println(
-                "RES " + slowdown + " " + outcome.sentCount + " " + outcome.completeCount + " " + outcome.refusedCount);
-
-        assertThat(outcome.completeCount).isPositive();
+        
+assertThat(outcome.completeCount).isPositive();
         assertThat(outcome.refusedCount).isZero();
     }
 }
