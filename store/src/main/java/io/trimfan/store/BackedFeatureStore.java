@@ -2,7 +2,6 @@ package io.trimfan.store;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.store.backend.StoreFutures.startOperation;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
 import io.trimfan.core.TrimfanException;
@@ -10,16 +9,12 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
-import io.trimfan.core.row.RowFormat;
-import io.trimfan.core.snapshot.RowFetch;
-import io.trimfan.core.snapshot.RowFetch.FallbackRow;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreBackend.Commit;
-import io.trimfan.store.backend.StoreBackend.EncodedFetch;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.change.EntityChange;
@@ -114,51 +109,6 @@ final class BackedFeatureStore implements FeatureStore {
         return awaitSync(startOperation(() -> writer.submitChanges(imports.stream()
                 .map(change -> RowChange.ofImport(change, layoutsById))
                 .toList())));
-    }
-
-    @Override
-    public RowFetch startFetch(Scope scope, long[] ids) {
-        try {
-            checkScope(scope);
-            EncodedFetch fetch = backend.startFetch(scope, ids);
-            return new RowFetch(
-                    startOperation(() -> fetch.rows().thenCompose(encodedRows -> decodeRows(scope, ids, encodedRows))),
-                    startOperation(() ->
-                            fetch.fallbackRows().thenCompose(answers -> decodeFallbackRows(scope, ids, answers))));
-        } catch (RuntimeException e) {
-            return RowFetch.of(CompletableFuture.<@Nullable Row[]>failedFuture(StoreFutures.translateFailure(e)));
-        }
-    }
-
-    private CompletableFuture<List<FallbackRow<Row>>> decodeFallbackRows(
-            Scope scope, long[] ids, List<FallbackRow<byte[]>> answers) {
-        byte[] @Nullable [] encodedRows = new byte[ids.length][];
-        answers.forEach(answer -> encodedRows[answer.index()] = answer.row());
-        return decodeRows(scope, ids, encodedRows)
-                .thenApply(rows -> answers.stream()
-                        .map(answer -> new FallbackRow<Row>(answer.index(), rows[answer.index()], answer.lagNanos()))
-                        .toList());
-    }
-
-    private CompletableFuture<@Nullable Row[]> decodeRows(Scope scope, long[] ids, byte[] @Nullable [] encodedRows) {
-        @Nullable Row[] rows = new Row[ids.length];
-        for (int index = 0; index < ids.length; index++) {
-            byte[] encodedRow = encodedRows[index];
-            if (encodedRow == null) {
-                continue;
-            }
-            try {
-                for (long layoutId : RowFormat.readLayoutIds(encodedRow)) {
-                    if (layouts.findLayout(layoutId) == null) {
-                        return layouts.loadLayout(layoutId).thenCompose(_ -> decodeRows(scope, ids, encodedRows));
-                    }
-                }
-                rows[index] = RowFormat.decode(encodedRow, layouts::findLayout);
-            } catch (TrimfanException e) {
-                throw new TrimfanException(e.getCode(), e, "%s id=%d: %s", scope, ids[index], e.getMessage());
-            }
-        }
-        return completedFuture(rows);
     }
 
     @Override

@@ -5,7 +5,6 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
-import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreUri;
@@ -61,9 +60,6 @@ public interface FeatureStore extends AutoCloseable {
 
     /** Returns the slot whose {@linkplain ChangeListener#onProof proofs} apply to the entity. */
     int getSlot(EntityKey key);
-
-    /** Like {@link #fetchRows}, for a caller that can use some of the rows, or older ones, while a shard is stalled. */
-    RowFetch startFetch(Scope scope, long[] ids);
 
     /** Applies {@code events} in order. Each one that changes a row gives it a new revision. */
     PendingWrite submitRows(Scope scope, List<? extends EntityEvent> events);

@@ -1,14 +1,12 @@
 package io.trimfan.store.backend;
 
 import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.snapshot.RowFetch;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.FetchPart;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
-import io.trimfan.store.valkey.ValkeyKeys;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,11 +23,6 @@ public interface StoreBackend extends AutoCloseable {
      */
     record Commit(List<ChangeOutcome> outcomes, CompletableFuture<?> synced) {}
 
-    /** A {@link RowFetch} before decoding. */
-    record EncodedFetch(
-            CompletableFuture<byte[] @Nullable []> rows,
-            CompletableFuture<List<RowFetch.FallbackRow<byte[]>>> fallbackRows) {}
-
     /**
      * One shard's answer to a fetch.
      *
@@ -38,11 +31,10 @@ public interface StoreBackend extends AutoCloseable {
      * @param superseded the indexes of the rows that may lack a change that the feed has already reported
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded) {}
-
-    /** Reads the rows of one scope, for a backend that does not override {@link #fetchRows}. Never blocks. */
-    default EncodedFetch startFetch(Scope scope, long[] ids) {
-        throw new UnsupportedOperationException();
+    record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded) {
+        public static EncodedRows ofCurrent(byte[] @Nullable [] rows) {
+            return new EncodedRows(rows, 0, new BitSet(0));
+        }
     }
 
     /**
@@ -50,16 +42,11 @@ public interface StoreBackend extends AutoCloseable {
      *
      * @param linearizable whether the rows must have every acknowledged write, and not only those of this process
      */
-    default List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable) {
-        return FetchPart.startPartsByScope(
-                keys,
-                (scope, ids) ->
-                        startFetch(scope, ids).rows().thenApply(rows -> new EncodedRows(rows, 0, new BitSet(0))));
-    }
+    List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable);
 
     /** Returns the slot whose proofs apply to the entity. */
     default int getSlot(EntityKey key) {
-        return ValkeyKeys.getSlot(key.scope(), key.id());
+        return 0;
     }
 
     StoreScan openScan();

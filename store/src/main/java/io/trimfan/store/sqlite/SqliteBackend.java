@@ -7,6 +7,8 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FetchPart;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.ExpirySweeper;
@@ -14,6 +16,7 @@ import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
+import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.WriteQueue;
 import io.trimfan.store.change.ChangeOutcome;
@@ -81,10 +84,11 @@ public final class SqliteBackend implements StoreBackend {
     }
 
     @Override
-    public EncodedFetch startFetch(Scope scope, long[] ids) {
-        return new EncodedFetch(
-                submitQuery(connection -> connection.readRows(scope, ids)),
-                CompletableFuture.completedFuture(List.of()));
+    public List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable) {
+        return FetchPart.startPartsByScope(
+                keys,
+                (scope, ids) -> submitQuery(connection -> connection.readRows(scope, ids))
+                        .thenApply(EncodedRows::ofCurrent));
     }
 
     @Override

@@ -1,19 +1,21 @@
 package io.trimfan.store.valkey;
 
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lettuce.core.Range;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
 import io.lettuce.core.ZRange;
 import io.trimfan.core.catalog.Scope;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FetchPart;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.ExpirySweeper;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
+import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.backend.StoreUri.FeedKind;
 import io.trimfan.store.backend.WriteQueue;
@@ -68,16 +70,19 @@ public final class ValkeyBackend implements StoreBackend {
     }
 
     @Override
-    public EncodedFetch startFetch(Scope scope, long[] ids) {
+    public List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable) {
+        return FetchPart.startPartsByScope(
+                keys, (scope, ids) -> readRows(scope, ids).thenApply(EncodedRows::ofCurrent));
+    }
+
+    private CompletableFuture<byte[] @Nullable []> readRows(Scope scope, long[] ids) {
         CompletableFuture<byte[] @Nullable []> firstAttempt =
                 firstAttempts.submitRead(() -> ValkeyRead.readRows(node, Purpose.READ, scope, ids));
         CompletableFuture<Boolean> lateness = detectLateness(firstAttempt);
         // A second attempt would double the load of a server that is busy, and so keep it late.
         CompletableFuture<Boolean> stall = lateness.thenApply(late ->
                 late && (firstAttempt.isDone() || !node.getReadWindow().hasAnsweredWithin(HEDGE_DELAY.dividedBy(2))));
-        return new EncodedFetch(
-                hedgeRead(firstAttempt, stall, rowHedges, () -> ValkeyRead.readRows(node, Purpose.HEDGE, scope, ids)),
-                completedFuture(List.of()));
+        return hedgeRead(firstAttempt, stall, rowHedges, () -> ValkeyRead.readRows(node, Purpose.HEDGE, scope, ids));
     }
 
     @Override
