@@ -6,19 +6,23 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.ingest.file.FeatureFiles;
 import io.trimfan.ingest.file.InputFile;
 import io.trimfan.store.BulkWriter;
-import io.trimfan.store.EntityWrite;
+import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.change.ChangeOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Streams files into a store, in file order. A load that stops has written exactly the valid rows before that point. */
 public final class FeatureLoader {
     private final LoadOptions options;
     private final LoadSchema schema;
+    private final OutcomeCounts outcomes = new OutcomeCounts();
     private final @Nullable BulkWriter writer;
 
     private FeatureLoader(Catalog catalog, LoadOptions options, @Nullable FeatureStore store) {
@@ -50,7 +54,7 @@ public final class FeatureLoader {
         } catch (TrimfanException e) {
             errors.add(String.valueOf(e.getMessage()));
         }
-        long writtenRowCount = 0;
+
         long unconfirmedRowCount = 0;
         if (writer != null) {
             try {
@@ -58,15 +62,15 @@ public final class FeatureLoader {
             } catch (TrimfanException e) {
                 errors.add(String.valueOf(e.getMessage()));
             }
-            writtenRowCount = writer.getAcknowledgedRowCount();
-            unconfirmedRowCount = writer.getSubmittedRowCount() - writtenRowCount;
+            unconfirmedRowCount = writer.getSubmittedRowCount() - countRows(_ -> true);
         }
         return new LoadSummary(
                 schema.getLayouts().stream()
                         .map(layout -> layout.getGroup().name())
                         .toList(),
                 pipeline.getValidRowCount(),
-                writtenRowCount,
+                countRows(outcome -> !outcome.isSkipped()),
+                outcomes.awaitCounts(),
                 unconfirmedRowCount,
                 pipeline.getInvalidRowCount(),
                 pipeline.getCompletedFileCount(),
@@ -74,6 +78,13 @@ public final class FeatureLoader {
                 schema.getIgnoredColumns(),
                 (System.nanoTime() - startNanos) / 1e9,
                 errors.isEmpty() ? null : String.join("; ", errors));
+    }
+
+    private long countRows(Predicate<ChangeOutcome> filter) {
+        return outcomes.awaitCounts().entrySet().stream()
+                .filter(entry -> filter.test(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
     }
 
     /** Reads the files once without writing, so that a conflict leaves the store unchanged. */
@@ -85,9 +96,9 @@ public final class FeatureLoader {
         }
     }
 
-    private void writeRows(List<EntityWrite> rows) {
+    private void writeRows(List<EntityEvent> rows) {
         if (writer != null) {
-            var _ = writer.writeRows(rows);
+            outcomes.addWrite(writer.submitRows(rows));
         }
     }
 }

@@ -3,15 +3,20 @@ package io.trimfan.cli.features;
 import io.trimfan.cli.OutputOption;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.ingest.EventOptions;
+import io.trimfan.ingest.EventOptions.Nulls;
+import io.trimfan.ingest.EventOptions.Operation;
 import io.trimfan.ingest.FeatureLoader;
 import io.trimfan.ingest.LoadOptions;
 import io.trimfan.ingest.LoadSummary;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.change.ChangeOutcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,6 +58,24 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--ignore-unknown-keys", description = "Skip JSON keys that are not features of the scope.")
     private boolean ignoreUnknownKeys;
 
+    @Option(names = "--update", description = "Change only the features that a row has. Creates no entity or group.")
+    private boolean update;
+
+    @Option(
+            names = "--nulls",
+            paramLabel = "set|skip",
+            description = "With --update: store a null, or keep the stored value. Default: refuse it.")
+    private @Nullable Nulls nulls;
+
+    @Mixin
+    private EventTimeOptions eventTime;
+
+    @Option(
+            names = "--ttl-s",
+            paramLabel = "SECONDS",
+            description = "Let the written groups expire; 0 for never. Default: the catalog's TTL.")
+    private @Nullable Long ttlSeconds;
+
     @Option(names = "--dry-run", description = "Validate the files, and write nothing.")
     private boolean dryRun;
 
@@ -61,8 +84,14 @@ final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        LoadOptions options =
-                new LoadOptions(target.getScope(), groupNames, files.toReadOptions(), ignoreUnknownKeys, maxErrorCount);
+        EventOptions events = new EventOptions(
+                update ? Operation.UPDATE : Operation.WRITE,
+                eventTime.getColumn(),
+                eventTime.parseMillis(),
+                ttlSeconds,
+                nulls);
+        LoadOptions options = new LoadOptions(
+                target.getScope(), groupNames, files.toReadOptions(), ignoreUnknownKeys, maxErrorCount, events);
         Catalog catalog = catalogFile == null ? target.fetchCatalog() : Catalog.parse(Files.readAllBytes(catalogFile));
         LoadSummary summary;
         try (FeatureStore store = dryRun ? null : target.openStore();
@@ -87,6 +116,7 @@ final class LoadCommand implements Callable<Integer> {
         if (!summary.ignoredColumns().isEmpty()) {
             output.printLine("Ignored columns: %s", String.join(", ", summary.ignoredColumns()));
         }
+        printUnappliedRows(summary.outcomeCounts(), output);
         if (summary.invalidRowCount() > 0) {
             output.printLine("Invalid rows, not written: %,d", summary.invalidRowCount());
         }
@@ -98,5 +128,15 @@ final class LoadCommand implements Callable<Integer> {
                     "Stopped at the error, with %d of %d files fully read. Loading again is safe.",
                     summary.completedFileCount(), summary.fileCount());
         }
+    }
+
+    static void printUnappliedRows(Map<ChangeOutcome, Long> outcomeCounts, OutputOption output) {
+        outcomeCounts.forEach((outcome, count) -> {
+            if (outcome.isSkipped()) {
+                output.printLine("Skipped as %s: %,d", outcome, count);
+            } else if (outcome == ChangeOutcome.APPLIED_IN_PART) {
+                output.printLine("Applied in part, because newer events are stored: %,d", count);
+            }
+        });
     }
 }

@@ -14,6 +14,7 @@ import io.trimfan.root.api.call.ApiCodec;
 import io.trimfan.root.api.call.ApiMethod;
 import io.trimfan.root.api.call.FeatureWriteHandler;
 import io.trimfan.root.api.call.ScoreHandler;
+import io.trimfan.root.api.call.WriteBatch;
 import io.trimfan.root.api.grpc.GrpcCodec;
 import io.trimfan.root.api.http.Authorizer;
 import io.trimfan.root.api.http.ClientPort;
@@ -48,14 +49,20 @@ public final class ApiServer implements AutoCloseable {
             @Nullable TraceExporter traces) {
         credentials.checkBindAddress(address.getHost());
         Authorizer authorizer = new Authorizer(credentials);
+        ScoreHandler scoreHandler = new ScoreHandler(service, service::isReady, registry, traces);
         FeatureWriteHandler writeHandler = new FeatureWriteHandler(service, store);
         List<ApiMethod> methods = List.of(
-                createScoreMethod(new ScoreHandler(service, service::isReady, registry, traces)),
+                createScoreMethod(scoreHandler),
                 new ApiMethod(
                         FeaturesGrpc.getWriteFeaturesMethod(),
                         "/v1/features/write",
                         Role.WRITE,
-                        (_, codec) -> writeHandler.admitWrite(codec)),
+                        (_, codec) -> writeHandler.admitWrite(codec, WriteBatch.Mode.REPLACE)),
+                new ApiMethod(
+                        FeaturesGrpc.getUpdateFeaturesMethod(),
+                        "/v1/features/update",
+                        Role.WRITE,
+                        (_, codec) -> writeHandler.admitWrite(codec, WriteBatch.Mode.UPDATE)),
                 new ApiMethod(
                         FeaturesGrpc.getDeleteEntitiesMethod(),
                         "/v1/entities/delete",
@@ -63,8 +70,12 @@ public final class ApiServer implements AutoCloseable {
                         (_, codec) -> writeHandler.admitDelete(codec)));
         StatusGauges.registerGauges(service, registry);
         AtomicBoolean draining = new AtomicBoolean();
-        OperatorRoutes operatorRoutes =
-                new OperatorRoutes(service, () -> !draining.get() && service.isReady(), authorizer, registry);
+        OperatorRoutes operatorRoutes = new OperatorRoutes(
+                service,
+                () -> !draining.get() && service.isReady(),
+                authorizer,
+                registry,
+                scoreHandler.getInlineFeatures());
         ClientPort port = new ClientPort(address, credentials.getTls(), (builder, eventLoops) -> {
             addMethodRoutes(builder, methods, authorizer, registry);
             operatorRoutes.addHttpRoutes(builder);
