@@ -24,3 +24,6 @@ These choices rest on argument: the rejected options were not measured.
 
 - Repeating unanswered batches every 750 ms could keep a slow machine from ever finishing them. The timeout now backs off.
 - The contract test that blocks the common pool also stops the commits of nodes in the same process, so it is skipped there.
+- A fetch first waited 5 s for a shard whose nodes were all dead. In `bin/check-store` the root then refused requests at 25 per second.
+  Such a fetch now fails at once.
+- `ChangeIndexes` first assumed that indexes arrive in order, which two subscriptions do not ensure. A randomized test found that.

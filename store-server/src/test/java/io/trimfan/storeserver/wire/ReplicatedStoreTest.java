@@ -4,8 +4,12 @@ import static io.trimfan.core.catalog.Scope.CANDIDATE;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.Row;
+import io.trimfan.store.EntityKey;
 import io.trimfan.store.FeatureStoreContract;
+import io.trimfan.store.FetchPart;
+import io.trimfan.store.RowRead;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.change.EntityChange;
 import io.trimfan.storeserver.TestStore;
@@ -40,6 +44,20 @@ class ReplicatedStoreTest extends FeatureStoreContract {
     @AfterEach
     void stopNodes() {
         nodes.close();
+    }
+
+    @Test
+    void unreachableShardFailsOnlyItsOwnPartAndWithoutATimeout() {
+        awaitResult(store.writeRows(CANDIDATE, createWrites(0, 100, createGroup("tags"))));
+        nodes.stopNodes(4, 5, 6);
+        List<EntityKey> keys =
+                EntityKey.listKeys(CANDIDATE, LongStream.range(0, 100).toArray());
+
+        List<FetchPart<List<RowRead>>> parts = store.fetchRecentRows(keys);
+
+        assertThat(parts).hasSize(2);
+        assertThat(awaitResult(parts.getFirst().result())).isNotEmpty().allMatch(read -> read.row() != null);
+        assertFailure(parts.getLast().result(), Code.UNAVAILABLE, "no replica of feature store shard 1");
     }
 
     @Test

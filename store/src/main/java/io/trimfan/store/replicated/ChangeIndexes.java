@@ -35,7 +35,8 @@ final class ChangeIndexes {
             long newIndex = Math.max(index, getIndex(hash));
             if (buckets[offset + HASH_OFFSET] != hash) {
                 buckets[offset + HASH_OFFSET] = hash;
-                buckets[offset + OTHERS_INDEX_OFFSET] = buckets[offset + INDEX_OFFSET];
+                buckets[offset + OTHERS_INDEX_OFFSET] =
+                        Math.max(buckets[offset + OTHERS_INDEX_OFFSET], buckets[offset + INDEX_OFFSET]);
             }
             buckets[offset + INDEX_OFFSET] = newIndex;
         }

@@ -66,6 +66,13 @@ final class ConnectionPool {
         return replicas;
     }
 
+    /** Whether every address has been tried, and none leads to a replica of {@code shard}. */
+    boolean isUnreachable(int shard) {
+        return listReplicas(shard).isEmpty()
+                && endpoints.values().stream()
+                        .allMatch(endpoint -> endpoint.connection != null || !endpoint.failure.isEmpty());
+    }
+
     boolean isMember(NodeConnection connection) {
         return connection.findCloseCause() == null
                 && storeId.equals(connection.getStatus().storeId());

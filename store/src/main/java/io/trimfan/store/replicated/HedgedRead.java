@@ -73,6 +73,13 @@ final class HedgedRead<R extends Reply> {
             result.complete(staleReply);
         } else if (nowNanos - startNanos >= Request.READ_TIMEOUT_NANOS) {
             result.completeExceptionally(pool.createTimeoutFailure(shard, "read", lastFailure));
+        } else if (replica == null
+                && request instanceof Request.Fetch fetch
+                && !fetch.linearizable()
+                && pool.isUnreachable(shard)) {
+            // Waiting would delay the request's other candidates, and a root would take the delay for overload.
+            result.completeExceptionally(
+                    new TrimfanException(Code.UNAVAILABLE, "no replica of feature store shard %d is reachable", shard));
         } else if (replica == null) {
             setTimer(staleReply == null ? RETRY_DELAY_NANOS : HedgePolicy.MIN_DELAY_NANOS, this::retryFailedReplicas);
         } else if (waiting && (waitedNanos < delayNanos || (waitedNanos < TARGET_NANOS && !policy.tryAcquireHedge()))) {
