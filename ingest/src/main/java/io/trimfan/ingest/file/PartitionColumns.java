@@ -63,11 +63,11 @@ final class PartitionColumns implements ColumnResolver {
     }
 
     @Override
-public boolean isEventTime(int slot) {
-return resolver.isEventTime(slot);
-}
+    public boolean isEventTime(int slot) {
+        return resolver.isEventTime(slot);
+    }
 
-@Override
+    @Override
     public void rejectColumnType(int slot, String typeName) {
         resolver.rejectColumnType(slot, typeName);
     }

@@ -116,7 +116,7 @@ class FeatureWriteApiTest extends AbstractApiTest {
 
         assertThat(api.postJson("/v1/entities/delete", "{\"scope\":\"user\",\"ids\":[\"1\",9]}")
                         .body())
-                .isEqualTo("{\"deleted_count\":1}");
+                .isEqualTo("{\"deleted_count\":1,\"skipped\":[]}");
         DeleteEntitiesRequest request = DeleteEntitiesRequest.newBuilder()
                 .setScope(EntityScope.ENTITY_SCOPE_USER)
                 .addIds(2)
