@@ -77,7 +77,7 @@ class ValkeyStoreTest extends FeatureStoreContract {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"MGET", "HGET\r"})
+    @ValueSource(strings = {"trimfan:candidate:", "HGET\r"})
     void fetchSucceedsDespiteStalledConnection(String stalledCommand) throws IOException {
         long revision = writeRow(1, createGroup("tags", 1));
 
@@ -92,7 +92,7 @@ class ValkeyStoreTest extends FeatureStoreContract {
     void hedgedFetchesAreBoundedUntilStalledConnectionReconnects() throws IOException {
         long revision = writeRow(1, createGroup("tags", 1));
 
-        try (StallingProxy proxy = new StallingProxy(server.getPort(), "MGET");
+        try (StallingProxy proxy = new StallingProxy(server.getPort(), "trimfan:candidate:");
                 FeatureStore reader = FeatureStore.open("valkey://127.0.0.1:" + proxy.getPort())) {
             // The hedge succeeds, and the first attempt still counts as one of the 1,024 pending reads.
             assertThat(fetchRow(reader, 2)).isNull();
@@ -167,7 +167,7 @@ class ValkeyStoreTest extends FeatureStoreContract {
         assertThat(server.runCommand("SET trimfan:candidate:7 \"\\x02abcdefgh\""))
                 .isEqualTo("+OK");
 
-        assertThatThrownBy(() -> writeRow(7, createGroup("tags"))).hasMessageContaining("unsupported row format");
+        assertThatThrownBy(() -> writeRow(7, createGroup("tags"))).hasMessageContaining("format version 2");
         assertFailure(store.fetchRows(CANDIDATE, new long[] {7}), Code.DATA_LOSS, "format version 2");
     }
 
