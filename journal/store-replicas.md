@@ -1,5 +1,7 @@
 # A stalled store shard
 
+The Cluster design in this entry was removed after commit 03afeb0; see [leaving-valkey-cluster.md](leaving-valkey-cluster.md).
+
 ## Problem
 
 Two runs of the full topology on separate machines lost most of their incomplete responses to fetches over 70 ms. The first

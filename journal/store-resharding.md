@@ -1,5 +1,7 @@
 # Moving slots without losing a row
 
+The Cluster design in this entry was removed after commit 03afeb0; see [leaving-valkey-cluster.md](leaving-valkey-cluster.md).
+
 ## Problem
 
 `MIGRATE` deletes a key from the source as soon as the target's primary has it. If that primary then fails, its replica has every

@@ -1,5 +1,7 @@
 # No lost write, and no stale row
 
+The Cluster design in this entry was removed after commit 03afeb0; see [leaving-valkey-cluster.md](leaving-valkey-cluster.md).
+
 ## Problem
 
 An independent check of 0.1 found ten ways in which the Valkey store broke its promises. They have three causes.
