@@ -72,7 +72,7 @@ two million took 1.1-1.4 ms with them and 1.3-1.6 ms without, in one run each, d
 
 docs/store.md has the figures for writes. No write failed in any of those runs. Overwriting is slower than loading: with three nodes
 in one process, a million new rows went in at 84,000 to 87,000 per second, and replacing a million at 50,000. The p99 of 137 to
-266 ms at 20,000 writes per second has not been investigated, nor has the restart time of 15 s.
+266 ms at 20,000 writes per second has not been investigated, nor has the restart time of 7 to 15 s.
 
 - A node with a full disk first reported its log as lost, so that the others could elect a leader. But its log is intact, and the
   report lowered their floors: an old disk beside a lagging node could then lose writes. It now counts as down.

@@ -149,7 +149,7 @@ final class IdentityTest {
             assertThatThrownBy(() -> StoreStatusClient.fetchStatus(address, Credentials.generate(null)))
                     .hasMessageContaining("TLS");
             assertThatThrownBy(() -> StoreStatusClient.fetchStatus(address, Credentials.generate(createTlsFiles())))
-                    .hasMessageContaining("certification path");
+                    .hasMessageContaining("Signature does not match");
         }
     }
 
