@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.trimfan</groupId>
     <artifactId>trimfan</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>trimfan-system-test</artifactId>
   <description>Tests across modules: architecture, simulation and real processes.</description>
@@ -35,6 +35,13 @@
     <dependency>
       <groupId>io.trimfan</groupId>
       <artifactId>trimfan-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-store</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
