@@ -95,3 +95,12 @@ That search did not finish within 12 minutes. A confirmation at 400 requests per
 requests in the first seconds still ran to its end. Now the driver counts the requests that it can see to be incomplete, and ends
 a trial that can no longer pass. Probes last 6 s instead of 8 and double the rate, and the step after a near miss grows with every
 second failure.
+
+## Hedges during the warm-up
+
+The test with two drivers failed on 2 cores: in 1 of 5 runs alone, and in 4 of 4 beside three busy loops. The drivers' start
+times were the first guess, and wrong. In four of those five failures a leaf had 1.10 to 1.17 times its required bytes, and in two
+the root refused requests. The clients had hedged 32 to 69 requests to the only root, which was slow because it was cold.
+
+The audit compared the leaves' required bytes with the checker's over the whole run, so it spread the warm-up's hedges over the
+steady state. It now compares them only after the warm-up. Hedges after that still count as excess bytes.

@@ -6,8 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.core.Json;
 import io.trimfan.launcher.ClusterSpec;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +53,7 @@ class BenchCommandsTest {
             cluster.runCommand("bench", "prepare", WORKLOAD, "--state", state);
             cluster.tryCommand("bench", "drive", "../workloads/small.json", "--state", state)
                     .assertFailure("differs in more than traffic and events");
-            String address = "127.0.0.1:" + findFreePort();
+            String address = "127.0.0.1:" + TestCluster.findFreePort();
             var follower = CompletableFuture.runAsync(
                     () -> cluster.runCommand("bench", "drive", "--join", address, "--result", second),
                     Thread.ofPlatform().daemon()::start);
@@ -88,11 +86,5 @@ class BenchCommandsTest {
         assertThat(report.at("/bytes/worst_leaf_ratio").asDouble()).isPositive();
         assertThat(report.at("/cpu_ms_per_request/root").asDouble()).isPositive();
         assertThat(report.at("/root_stages_ms/total/p50").asDouble()).isPositive();
-    }
-
-    private static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
+import io.trimfan.core.testing.Programs;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.JavaCommand;
 import io.trimfan.launcher.LocalCluster;
@@ -102,6 +103,49 @@ class ClusterLifecycleTest {
             runClusterCommand("start").assertSuccess();
 
             SampleData.assertScores(cluster.scoreJson(SampleData.REQUEST));
+        }
+    }
+
+    @Test
+    void valkeyStoreOfTheFirstReleaseMigratesWithItsRevisions(@TempDir Path serverDirectory) throws Exception {
+        Programs.assumeOnPath("redis-server");
+        int port = TestCluster.findFreePort();
+        Path log = serverDirectory.resolve("log");
+        Process server = Processes.startAttached(new ProcessBuilder(
+                        "redis-server",
+                        "--bind",
+                        "127.0.0.1",
+                        "--port",
+                        "" + port,
+                        "--appendonly",
+                        "yes",
+                        "--appendfsync",
+                        "always")
+                .directory(serverDirectory.toFile())
+                .redirectOutput(log.toFile()));
+        await().atMost(TestCluster.TIMEOUT).until(() -> Files.readString(log).contains("Ready to accept"));
+        startCluster("--feature-store=valkey://127.0.0.1:" + port).assertSuccess();
+        try (TestCluster cluster = new TestCluster(LocalCluster.open(directory))) {
+            SampleData.deployModel(cluster);
+            JsonNode revisions = cluster.scoreJson(SampleData.REQUEST).get("candidate_revisions");
+            Path manifest = directory.resolve("state/nodes.yaml");
+            Files.writeString(
+                    manifest,
+                    Files.readString(manifest)
+                            .replace("format_version: 2", "format_version: 1")
+                            .replace("\"external\"", "valkey")
+                            .replaceFirst("uri: .*", "shard_count: 1"));
+            runClusterCommand("start").assertFailure("run 'cluster stop'");
+            runClusterCommand("stop").assertSuccess();
+            server.destroyForcibly().waitFor();
+            Files.move(serverDirectory, directory.resolve("state/store-0"));
+
+            runClusterCommand("start").assertSuccess();
+
+            assertThat(directory.resolve("cluster.yaml")).content().contains("trimfan://");
+            JsonNode response = cluster.scoreJson(SampleData.REQUEST);
+            SampleData.assertScores(response);
+            assertThat(response.get("candidate_revisions")).isEqualTo(revisions);
         }
     }
 

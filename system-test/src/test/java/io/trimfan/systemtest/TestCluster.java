@@ -25,6 +25,8 @@ import io.trimfan.node.TlsFiles;
 import io.trimfan.registry.RegistryClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -73,6 +75,12 @@ public final class TestCluster implements AutoCloseable {
                     .addArguments(NodeRole.LEAF, "--warm-up=off");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    static int findFreePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
         }
     }
 
