@@ -19,7 +19,7 @@ record History(
         List<ByteWindow> byteWindows) {
 
     /** The target of a feature store outage. */
-    static final String STORE = "store-0";
+    static final String STORE = "store";
 
     /** How long an outage may affect responses after its end. */
     static final Duration RECOVERY_TIME = Duration.ofSeconds(2);

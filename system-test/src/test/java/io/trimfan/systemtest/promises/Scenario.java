@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 
 /** The sequence of rollouts and faults. */
 final class Scenario {
+    private static final List<String> STORE_NODES = List.of("store-1", "store-2", "store-3");
     private static final List<String> REGISTRY_MEMBERS = List.of("registry-1", "registry-2", "registry-3");
 
     /** Longer than a registry session, and than the silence after which a root closes a connection. */
@@ -70,7 +71,7 @@ final class Scenario {
                 "--partitions=3",
                 "--replicas=2",
                 "--roots=2",
-                "--feature-store=valkey",
+                "--feature-store=replicated",
                 "--cache-megabytes=3",
                 "--leaf-option=row-cache-megabytes=1"));
         startOptions.addAll(options.clusterOptions());
@@ -131,9 +132,9 @@ final class Scenario {
     private void failStore() {
         // Leaves each root with cached rows that lack a group which the store has.
         writer.backfillCandidates(Feature.COLD_START_GROUP, 30);
-        pauseNodes(List.of(History.STORE), SHORT_PAUSE, () -> {});
+        recordOutage(List.of(History.STORE), () -> pauseNodes(STORE_NODES, SHORT_PAUSE, () -> {}));
         sleepFor(Duration.ofSeconds(1));
-        killNodes(List.of(History.STORE), () -> {});
+        recordOutage(List.of(History.STORE), () -> killNodes(STORE_NODES, () -> {}));
     }
 
     private void failRegistry() {

@@ -9,7 +9,8 @@ import io.trimfan.systemtest.storecheck.StoreHistory.Register;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import io.trimfan.systemtest.storecheck.StorePromise.Violation;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -31,15 +32,17 @@ final class CheckRun {
     private final ClusterAccess cluster;
     private final StoreHistory history;
     private final StoreClient client;
+    private final EventCheck eventCheck;
     private final Workload workload;
-    private final List<Violation> pendingViolations = new ArrayList<>();
+    private final Queue<Violation> pendingViolations = new ConcurrentLinkedQueue<>();
     private final Set<StorePromise> brokenPromises = EnumSet.noneOf(StorePromise.class);
 
     CheckRun(ClusterAccess cluster, StoreHistory history, int deadlineMillis, long seed) {
         this.cluster = cluster;
         this.history = history;
         client = new StoreClient(cluster, history, deadlineMillis);
-        workload = new Workload(client, history.shardCount(), new SplittableRandom(seed));
+        eventCheck = new EventCheck(client, history, pendingViolations::add);
+        workload = new Workload(client, eventCheck, history.shardCount(), new SplittableRandom(seed));
     }
 
     void setUpData() {
@@ -58,7 +61,7 @@ final class CheckRun {
         long startNanos = System.nanoTime();
         runPhase(name, () -> {
             workload.runUnderLoad(() -> {
-                faults.run();
+                runOrReportFailure(faults);
                 sleepFor(HEALTHY_TIME);
             });
             sleepFor(AUDIT_DELAY);
@@ -95,11 +98,7 @@ final class CheckRun {
     private void runPhase(String name, Runnable action) {
         System.out.println(name);
         long startNanos = System.nanoTime();
-        try {
-            action.run();
-        } catch (IllegalStateException e) {
-            addViolation(new Violation(StorePromise.RECOVERY, e.getMessage()));
-        }
+        runOrReportFailure(action);
         HistoryReport report = new HistoryReport(history, startNanos);
         report.printFigures();
         pendingViolations.addAll(report.findViolations());
@@ -122,6 +121,14 @@ final class CheckRun {
         history.exchanges().clear();
     }
 
+    private void runOrReportFailure(Runnable action) {
+        try {
+            action.run();
+        } catch (IllegalStateException e) {
+            addViolation(new Violation(StorePromise.RECOVERY, e.getMessage()));
+        }
+    }
+
     /** Reads every candidate that has changed since {@code startNanos}, and another user with each batch. */
     private void auditRows(long startNanos) {
         List<List<Long>> batches = history.changes().stream()
@@ -140,6 +147,7 @@ final class CheckRun {
                         "the audit could not read batch %d within %d s".formatted(index, AUDIT_TIMEOUT.toSeconds()));
             }
         }
+        System.out.printf("  %d event streams audited%n", eventCheck.auditStreams(startNanos, AUDIT_BATCH_SIZE, AUDIT_TIMEOUT));
     }
 
     private boolean auditBatch(long userId, List<Long> ids) {

@@ -23,6 +23,9 @@ record EntityRange(long firstId, int count) {
     /** Changed at most twice and read only by audits, so that neither a later write nor a cache can hide a loss. */
     static final EntityRange ARCHIVE = new EntityRange(BASE_ID + 1_000_000, 10_000_000);
 
+    /** Each gets one stream of events from {@link EventCheck}. */
+    static final EntityRange STREAMS = new EntityRange(BASE_ID + 20_000_000, 10_000_000);
+
     boolean contains(long id) {
         return id >= firstId && id < firstId + count;
     }

@@ -59,7 +59,7 @@ record Read(Register register, int stamp, String revision, Exchange exchange) {
         return exchange.call();
     }
 
-    private static int[] parseStamps(JsonNode result, int candidateCount) {
+    static int[] parseStamps(JsonNode result, int candidateCount) {
         int[] stamps = new int[candidateCount];
         if (result == null) {
             Arrays.fill(stamps, FAILED);

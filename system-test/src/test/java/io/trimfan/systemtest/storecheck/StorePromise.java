@@ -12,6 +12,8 @@ enum StorePromise {
     PROMPT_CHANGES,
     /** A score comes from a write of its entity, and from the revision that the response names. */
     EXACT_SCORES,
+    /** Updates, deletions and expiry give the result of event-time order, however the events are delivered. */
+    EVENT_ORDER,
     /** While one node is faulty, every response scores every row that exists. Other shards are never affected. */
     READS_CONTINUE,
     /** While one node is faulty, writes stall for at most 3 s. Other shards are never affected. */

@@ -39,6 +39,7 @@ final class Workload {
     private static final int ARCHIVE_DISTANCE = 1000;
 
     private final StoreClient client;
+    private final EventCheck eventCheck;
     private final List<Long> probeIds;
     private final SplittableRandom seeds;
     private final AtomicLong nextArchiveId = new AtomicLong(EntityRange.ARCHIVE.firstId());
@@ -48,8 +49,9 @@ final class Workload {
 
     private volatile boolean isRunning;
 
-    Workload(StoreClient client, int shardCount, SplittableRandom seeds) {
+    Workload(StoreClient client, EventCheck eventCheck, int shardCount, SplittableRandom seeds) {
         this.client = client;
+        this.eventCheck = eventCheck;
         this.seeds = seeds;
         probeIds = List.copyOf(EntityRange.PROBES.listIds().stream()
                 .collect(toMap(id -> new Register(Group.CONTENT, id).computeShard(shardCount), id -> id, Math::min))
@@ -74,6 +76,7 @@ final class Workload {
             for (int index = 0; index < WRITER_COUNT; index++) {
                 tasks.add(startWriter(threads, WRITE_INTERVAL, this::changeReadEntities));
                 tasks.add(startWriter(threads, WRITE_INTERVAL, this::changeArchive));
+ tasks.add(startWriter(threads, WRITE_INTERVAL, eventCheck::deliverStream));
             }
             for (String root : ROOTS) {
                 for (long id : probeIds) {
@@ -94,7 +97,7 @@ final class Workload {
                 .filter(task -> task.state() == Future.State.FAILED)
                 .findFirst()
                 .ifPresent(task -> {
-                    throw new IllegalStateException("a client failed", task.exceptionNow());
+                    throw new IllegalStateException("a client failed: " + task.exceptionNow(), task.exceptionNow());
                 });
     }
 
