@@ -63,6 +63,11 @@ final class PartitionColumns implements ColumnResolver {
     }
 
     @Override
+public boolean isEventTime(int slot) {
+return resolver.isEventTime(slot);
+}
+
+@Override
     public void rejectColumnType(int slot, String typeName) {
         resolver.rejectColumnType(slot, typeName);
     }
@@ -107,6 +112,11 @@ final class PartitionColumns implements ColumnResolver {
         @Override
         public boolean isNullable(int slot) {
             return sink.isNullable(slot);
+        }
+
+        @Override
+        public boolean isNullByDefault(int slot) {
+            return sink.isNullByDefault(slot);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.trimfan.registry.server;
 
 import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.core.TrimfanException;
@@ -165,6 +166,8 @@ public final class RegistryServer implements AutoCloseable {
                         () -> readServerGauge(
                                 peer,
                                 server -> server.getZKDatabase().getDataTree().cachedApproximateDataSize()))
+                .register(metrics);
+        FunctionCounter.builder("trimfan.registry.elections", peer, GatedQuorumPeer::getElectionCount)
                 .register(metrics);
         return metrics;
     }

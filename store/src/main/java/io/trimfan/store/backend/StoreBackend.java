@@ -1,12 +1,14 @@
 package io.trimfan.store.backend;
 
-import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.snapshot.RowFetch;
+import io.trimfan.store.EntityKey;
+import io.trimfan.store.FetchPart;
 import io.trimfan.store.StoreScan;
+import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
+import io.trimfan.store.valkey.ValkeyKeys;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -18,10 +20,10 @@ public interface StoreBackend extends AutoCloseable {
     /**
      * The outcome of {@link ChangeWriter#submitChanges}.
      *
-     * @param existed the indices of the changes whose entity had a row
+     * @param outcomes what each change did
      * @param synced completes when the changes are durable
      */
-    record Commit(BitSet existed, CompletableFuture<?> synced) {}
+    record Commit(List<ChangeOutcome> outcomes, CompletableFuture<?> synced) {}
 
     /** A {@link RowFetch} before decoding. */
     record EncodedFetch(
@@ -38,17 +40,29 @@ public interface StoreBackend extends AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded) {}
 
-    /** Starts reading encoded rows. Never blocks. */
-    EncodedFetch startFetch(Scope scope, long[] ids);
-
-    /** Reads rows that have every write that was acknowledged before this call. Never blocks. */
-    default CompletableFuture<byte[] @Nullable []> fetchRows(Scope scope, long[] ids) {
-        return startFetch(scope, ids).rows();
+    /** Reads the rows of one scope, for a backend that does not override {@link #fetchRows}. Never blocks. */
+    default EncodedFetch startFetch(Scope scope, long[] ids) {
+        throw new UnsupportedOperationException();
     }
 
-    default StoreScan openScan() {
-        throw new TrimfanException(Code.FAILED_PRECONDITION, "this kind of feature store cannot be scanned");
+    /**
+     * Starts reading encoded rows. Never blocks.
+     *
+     * @param linearizable whether the rows must have every acknowledged write, and not only those of this process
+     */
+    default List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable) {
+        return FetchPart.startPartsByScope(
+                keys,
+                (scope, ids) ->
+                        startFetch(scope, ids).rows().thenApply(rows -> new EncodedRows(rows, 0, new BitSet(0))));
     }
+
+    /** Returns the slot whose proofs apply to the entity. */
+    default int getSlot(EntityKey key) {
+        return ValkeyKeys.getSlot(key.scope(), key.id());
+    }
+
+    StoreScan openScan();
 
     /** Returns the JSON of a layout. Never blocks. */
     CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId);

@@ -18,6 +18,7 @@ import io.trimfan.core.column.Column;
 import io.trimfan.root.api.FakeScoringService;
 import io.trimfan.root.api.call.ApiLimits;
 import io.trimfan.root.api.call.FeatureResolver;
+import io.trimfan.root.api.call.WriteBatch;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -65,7 +66,7 @@ class ColumnDecoderTest {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        assertThatThrownBy(() -> GrpcCodec.INSTANCE.decodeWriteRequest(body, catalog))
+        assertThatThrownBy(() -> GrpcCodec.INSTANCE.decodeWriteRequest(body, catalog, WriteBatch.Mode.REPLACE))
                 .isInstanceOf(TrimfanException.class)
                 .hasMessageContaining("'" + name + "'");
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(3L * body.length);
