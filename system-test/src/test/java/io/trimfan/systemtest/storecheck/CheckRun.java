@@ -51,6 +51,7 @@ final class CheckRun {
         runForEach(
                 List.of(Group.values()),
                 group -> cluster.deployModel(group.getName(), group.createModel(), group.getPartition()));
+        cluster.deployModel("check_counters", CounterEvent.createModel(), CounterEvent.PARTITION);
         // Every JVM is cold, so the first seconds are checked for everything but time.
         history.recordFault("warm-up", Severity.STORE, 0, () -> workload.runUnderLoad(() -> sleepFor(HEALTHY_TIME)));
         sleepFor(StoreHistory.RECOVERY_TIME);
