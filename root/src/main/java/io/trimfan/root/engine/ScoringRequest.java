@@ -100,7 +100,7 @@ final class ScoringRequest implements FanOut.Listener {
                     long elapsedNanos = getNanoTime() - startNanos;
                     context.metrics().recordStage(Stage.FETCH, elapsedNanos);
                     permit.recordLaneWait(elapsedNanos - maxWaitNanos);
-FetchedRows userRows = user.collectRows();
+                    FetchedRows userRows = user.collectRows();
                     FetchedRows candidateRows = candidates.collectRows();
                     if (!userRows.failedIndexes().isEmpty()) {
                         fetchError = user.describeFailure();

@@ -1,9 +1,9 @@
 package io.trimfan.root.fetch;
 
-import org.jspecify.annotations.Nullable;
 import io.trimfan.store.EntityKey;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One row of a fetch in progress. Instances are compared by identity. */
 final class PendingRow {

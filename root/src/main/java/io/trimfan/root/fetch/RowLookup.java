@@ -1,12 +1,12 @@
 package io.trimfan.root.fetch;
 
-import java.util.Objects;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.store.backend.StoreFutures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,10 @@ public final class RowLookup {
     /** Returns why {@link #collectRows} lists failed rows. */
     public String describeFailure() {
         return misses.stream()
-                .map(miss -> miss.row.failure).filter(Objects::nonNull).map(Throwable::toString).findFirst()
+                .map(miss -> miss.row.failure)
+                .filter(Objects::nonNull)
+                .map(Throwable::toString)
+                .findFirst()
                 .orElse("the feature store returned no current row before the fetch timeout");
     }
 

@@ -123,12 +123,15 @@ class AdmissionControllerTest {
     void queueOfUnencodedResponsesIsOverload() {
         int timelyCount = 0;
         for (int millis = 0; millis < 3000; millis++) {
-            Stream.generate(controller::tryAdmit).limit(2).filter(Objects::nonNull).forEach(permit -> {
-                permit.acceptBody();
-                permit.start(QUERY, 40, Catalog.EMPTY);
-                permit.finishScoring(true);
-                queue.add(permit);
-            });
+            Stream.generate(controller::tryAdmit)
+                    .limit(2)
+                    .filter(Objects::nonNull)
+                    .forEach(permit -> {
+                        permit.acceptBody();
+                        permit.start(QUERY, 40, Catalog.EMPTY);
+                        permit.finishScoring(true);
+                        queue.add(permit);
+                    });
             nowNanos += MILLISECONDS.toNanos(1);
             RequestPermit permit = queue.poll();
             if (permit != null) {

@@ -24,8 +24,8 @@ class SlowMachineAdmissionTest {
         RecordedDelays.startReplay(cluster, firstLeafIndex, /* slowdown= */ 1);
 
         Outcome outcome = client.offerLoad(100, RecordedDelays.DURATION_SECONDS);
-        
-assertThat(outcome.completeCount).isPositive();
+
+        assertThat(outcome.completeCount).isPositive();
         assertThat(outcome.refusedCount).isZero();
     }
 }

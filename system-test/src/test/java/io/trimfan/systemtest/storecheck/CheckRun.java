@@ -9,12 +9,12 @@ import io.trimfan.systemtest.storecheck.StoreHistory.Register;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import io.trimfan.systemtest.storecheck.StorePromise.Violation;
 import java.time.Duration;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Gatherers;
 
 /** The clients' side of a check: runs schedules under load, audits the store after each, and prints the verdicts. */
@@ -148,7 +148,8 @@ final class CheckRun {
                         "the audit could not read batch %d within %d s".formatted(index, AUDIT_TIMEOUT.toSeconds()));
             }
         }
-        System.out.printf("  %d event streams audited%n", eventCheck.auditStreams(startNanos, AUDIT_BATCH_SIZE, AUDIT_TIMEOUT));
+        System.out.printf(
+                "  %d event streams audited%n", eventCheck.auditStreams(startNanos, AUDIT_BATCH_SIZE, AUDIT_TIMEOUT));
     }
 
     private boolean auditBatch(long userId, List<Long> ids) {

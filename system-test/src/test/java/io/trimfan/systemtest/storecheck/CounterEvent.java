@@ -38,12 +38,23 @@ record CounterEvent(Kind kind, int value, Long timeMillis, Duration ttl) {
 
     static Stream<Map<String, Object>> createDefinitions() {
         return Stream.of(LIKES, SHARES)
-                .map(name -> Map.of("name", name, "group", Group.ENGAGEMENT.getName(), "scope", "candidate", "type", "int32", "nullable", true));
+                .map(name -> Map.of(
+                        "name",
+                        name,
+                        "group",
+                        Group.ENGAGEMENT.getName(),
+                        "scope",
+                        "candidate",
+                        "type",
+                        "int32",
+                        "nullable",
+                        true));
     }
 
     static Map<String, Object> createModel() {
         List<Map<String, Object>> terms = List.of(
-                Map.of("feature", LIKES, "weight", 1, "null_value", 0), Map.of("feature", SHARES, "weight", RADIX, "null_value", 0));
+                Map.of("feature", LIKES, "weight", 1, "null_value", 0),
+                Map.of("feature", SHARES, "weight", RADIX, "null_value", 0));
         return Map.of("format", "linear", "terms", terms);
     }
 
@@ -83,7 +94,9 @@ record CounterEvent(Kind kind, int value, Long timeMillis, Duration ttl) {
         switch (kind) {
             case WRITE -> {
                 body.put("groups", List.of(group));
-                body.put("rows", List.of(Map.of("id", id, LIKES, value, SHARES, value, group, Group.createVector(value))));
+                body.put(
+                        "rows",
+                        List.of(Map.of("id", id, LIKES, value, SHARES, value, group, Group.createVector(value))));
             }
             case UPDATE_LIKES -> body.put("rows", List.of(Map.of("id", id, LIKES, value)));
             case UPDATE_SHARES -> body.put("rows", List.of(Map.of("id", id, SHARES, value)));
@@ -101,6 +114,7 @@ record CounterEvent(Kind kind, int value, Long timeMillis, Duration ttl) {
     /** Gives the time within its second, which is the event's index in its stream. */
     @Override
     public String toString() {
-        return kind + " " + value + (timeMillis == null ? "" : " at " + timeMillis % 1000) + (ttl == null ? "" : " for " + ttl);
+        return kind + " " + value + (timeMillis == null ? "" : " at " + timeMillis % 1000)
+                + (ttl == null ? "" : " for " + ttl);
     }
 }

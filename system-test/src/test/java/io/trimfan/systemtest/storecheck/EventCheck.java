@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -61,10 +60,13 @@ final class EventCheck {
 
     /** Reads the entities of the streams that have ended since {@code startNanos}, and returns their number. */
     int auditStreams(long startNanos, int batchSize, Duration timeout) {
-        List<Expectation> selected = expectations.stream().filter(expectation -> expectation.nanos >= startNanos).toList();
+        List<Expectation> selected = expectations.stream()
+                .filter(expectation -> expectation.nanos >= startNanos)
+                .toList();
         selected.stream().gather(Gatherers.windowFixed(batchSize)).forEach(batch -> {
             if (!waitUntil(() -> auditBatch(batch), timeout)) {
-                throw new IllegalStateException("the audit could not read the streams within %d s".formatted(timeout.toSeconds()));
+                throw new IllegalStateException(
+                        "the audit could not read the streams within %d s".formatted(timeout.toSeconds()));
             }
         });
         return selected.size();
@@ -107,9 +109,11 @@ final class EventCheck {
         CounterEvent shares = CounterEvent.create(Kind.UPDATE_SHARES, null, random);
         runForEach(List.of(likes, shares), event -> deliverEvent(id, event));
         if (random.nextBoolean()) {
-            expectScore(id, CounterEvent.computeScore(List.of(write, likes, shares)), "concurrent updates without times");
+            expectScore(
+                    id, CounterEvent.computeScore(List.of(write, likes, shares)), "concurrent updates without times");
         } else {
-            List.of(CounterEvent.create(Kind.DELETE, null, random), write, likes).forEach(event -> deliverEvent(id, event));
+            List.of(CounterEvent.create(Kind.DELETE, null, random), write, likes)
+                    .forEach(event -> deliverEvent(id, event));
             expectScore(id, ABSENT, "a deletion without a time, an earlier write and an update");
         }
     }
@@ -134,7 +138,8 @@ final class EventCheck {
         sleepFor(SHORT_TTL.dividedBy(2).plus(MAX_EXPIRY_DELAY));
         for (String root : Workload.ROOTS) {
             if (readScores(root, List.of(id))[0] > ABSENT && history.isHealthy(root, startNanos, System.nanoTime())) {
-                reportViolation("%s used candidate %d at %s, 2 s after its expiry".formatted(root, id, StoreHistory.formatTime(System.nanoTime())));
+                reportViolation("%s used candidate %d at %s, 2 s after its expiry"
+                        .formatted(root, id, StoreHistory.formatTime(System.nanoTime())));
             }
         }
         expectScore(id, ABSENT, "a short TTL");
@@ -144,7 +149,10 @@ final class EventCheck {
     private static List<CounterEvent> createEvents(List<Kind> kinds, RandomGenerator random) {
         long firstTimeMillis = System.currentTimeMillis() / 1000 * 1000 - 60_000;
         return IntStream.range(0, STREAM_LENGTH)
-                .mapToObj(index -> CounterEvent.create(index == 0 ? Kind.WRITE : kinds.get(random.nextInt(kinds.size())), firstTimeMillis + index, random))
+                .mapToObj(index -> CounterEvent.create(
+                        index == 0 ? Kind.WRITE : kinds.get(random.nextInt(kinds.size())),
+                        firstTimeMillis + index,
+                        random))
                 .toList();
     }
 
@@ -164,7 +172,8 @@ final class EventCheck {
     }
 
     private boolean auditBatch(List<Expectation> batch) {
-        int[] scores = readScores(ClusterAccess.AUDIT_ROOT, batch.stream().map(Expectation::id).toList());
+        int[] scores = readScores(
+                ClusterAccess.AUDIT_ROOT, batch.stream().map(Expectation::id).toList());
         if (IntStream.of(scores).anyMatch(score -> score == Read.FAILED)) {
             return false;
         }
@@ -172,8 +181,12 @@ final class EventCheck {
             Expectation expected = batch.get(index);
             if (scores[index] != expected.score) {
                 reportViolation("candidate %d has %s, expected %s since %s, after %s"
-                        .formatted(expected.id, CounterEvent.describeScore(scores[index]), CounterEvent.describeScore(expected.score),
-                                StoreHistory.formatTime(expected.nanos), expected.description));
+                        .formatted(
+                                expected.id,
+                                CounterEvent.describeScore(scores[index]),
+                                CounterEvent.describeScore(expected.score),
+                                StoreHistory.formatTime(expected.nanos),
+                                expected.description));
             }
         }
         return true;
@@ -181,7 +194,11 @@ final class EventCheck {
 
     private int[] readScores(String root, List<Long> ids) {
         Call call = client.sendScoreRequest(root, EntityRange.USERS.firstId(), ids, List.of(CounterEvent.PARTITION));
-        return Read.parseStamps(call.isSuccessful() ? JsonText.parse(call.body()).path("results").get(0) : null, ids.size());
+        return Read.parseStamps(
+                call.isSuccessful()
+                        ? JsonText.parse(call.body()).path("results").get(0)
+                        : null,
+                ids.size());
     }
 
     private void reportViolation(String message) {

@@ -39,7 +39,10 @@ enum Group {
     }
 
     static Map<String, Object> createCatalog() {
-        return Map.of("features", Stream.concat(Stream.of(values()).map(Group::toDefinition), CounterEvent.createDefinitions()).toList());
+        return Map.of(
+                "features",
+                Stream.concat(Stream.of(values()).map(Group::toDefinition), CounterEvent.createDefinitions())
+                        .toList());
     }
 
     static Group ofPartition(String partition) {

@@ -114,7 +114,8 @@ record IsolatedCluster(
             nodes.add(new NodeProcess(installation, id, host, PORT, command));
         }
         List<NodeProcess> roots = List.copyOf(nodes);
-        for (String partition : Stream.concat(Group.PARTITIONS.stream(), Stream.of(CounterEvent.PARTITION)).toList()) {
+        for (String partition : Stream.concat(Group.PARTITIONS.stream(), Stream.of(CounterEvent.PARTITION))
+                .toList()) {
             Host host = network.addHost();
             String id = partition + "-0";
             String command =

@@ -70,14 +70,26 @@ final class StoreClient {
     }
 
     Exchange scoreCandidates(String root, long userId, List<Long> candidateIds, boolean audit) {
-        Exchange exchange = new Exchange(userId, candidateIds, audit, sendScoreRequest(root, userId, candidateIds, Group.PARTITIONS));
+        Exchange exchange = new Exchange(
+                userId, candidateIds, audit, sendScoreRequest(root, userId, candidateIds, Group.PARTITIONS));
         history.exchanges().add(exchange);
         return exchange;
     }
 
     /** Sends a request that the history does not record. */
     Call sendScoreRequest(String root, long userId, List<Long> ids, List<String> partitions) {
-        return sendPost(root, "/v1/score", Map.of("user_id", userId, "candidate_ids", ids, "deadline_ms", deadlineMillis, "partitions", partitions));
+        return sendPost(
+                root,
+                "/v1/score",
+                Map.of(
+                        "user_id",
+                        userId,
+                        "candidate_ids",
+                        ids,
+                        "deadline_ms",
+                        deadlineMillis,
+                        "partitions",
+                        partitions));
     }
 
     Call sendPost(String root, String path, Map<String, Object> body) {

@@ -76,7 +76,7 @@ final class Workload {
             for (int index = 0; index < WRITER_COUNT; index++) {
                 tasks.add(startWriter(threads, WRITE_INTERVAL, this::changeReadEntities));
                 tasks.add(startWriter(threads, WRITE_INTERVAL, this::changeArchive));
- tasks.add(startWriter(threads, WRITE_INTERVAL, eventCheck::deliverStream));
+                tasks.add(startWriter(threads, WRITE_INTERVAL, eventCheck::deliverStream));
             }
             for (String root : ROOTS) {
                 for (long id : probeIds) {
