@@ -154,8 +154,8 @@ public final class AdmissionController {
         double maxDelayNanos = 0;
         boolean growing = false;
         double growthWeight = 0;
-        for (QueueMonitor queue : Iterables.concat(
-                List.of(uploadQueue, laneQueue, storeQueue, responseQueue), partitionQueues.values())) {
+        for (QueueMonitor queue :
+                Iterables.concat(List.of(laneQueue, storeQueue, responseQueue), partitionQueues.values())) {
             Delay delay = queue.closeWindow(window, targetNanos, isOverloaded());
             maxDelayNanos = Math.max(maxDelayNanos, delay.nanos());
             growthWeight += delay.growthWeight();
