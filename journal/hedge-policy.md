@@ -35,3 +35,9 @@ of the frames were hedged, or 1.2% without the wait for a quarter. That suggests
 
 Two cases of `SaturatedLinkTest` began to fail, and hedges on the saturated link were the first guess. But one case sent none, and over 32
 seeds the previous rules failed them 5 and 7 times, and the new ones 4 times each. Mean completions were 1,053 and 208 before, and 1,045 and 210 after.
+
+## Leaves do not use this policy yet
+
+Only the store's reads do. The version for leaves is commit c427ab1, and was taken out again. Together with the median-based admission
+controller it failed four simulation cases: seed 2675 of `RandomScheduleTest` and one replay of recorded delays had false refusals (36 in
+the replay), and two cases of `SaturatedLinkTest` completed too little. It needs a controller that does not take a slow leaf for overload.

@@ -230,7 +230,9 @@ public abstract class FeatureStoreContract {
                         createEvent(2, noTime, Map.of(), expiring),
                         createEvent(3, noTime, ttlSeconds, expiring))));
 
-        await().atMost(Duration.ofSeconds(60)).until(() -> fetchRow(3) == null);
+        // The entities may be in different shards, which expire their rows independently.
+        await().atMost(Duration.ofSeconds(60))
+                .until(() -> fetchRow(3) == null && fetchRow(1).getRevision() != revisions[0]);
 
         assertThat(fetchRow(1).copyGroups()).containsExactly(createGroup("kept"));
         assertThat(fetchRow(1).getRevision()).isPositive().isNotEqualTo(revisions[0]);

@@ -192,6 +192,8 @@ class ClientsTest {
                 .collect(joining());
 
         assertThat(findMatches(file, "(trimfan_\\w+)"))
+                // Only a model that reads strings has these two. StringCategoryRolloutTest checks them.
+                .filteredOn(name -> !name.matches("trimfan_leaf_(unseen|sampled)_strings_total"))
                 .isNotEmpty()
                 .allMatch(name -> metrics.contains("# TYPE " + name + " "));
     }
