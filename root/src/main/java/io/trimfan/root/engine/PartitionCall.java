@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.metrics.LoadOutcome;
 import io.trimfan.root.replica.ByteBudget;
@@ -88,23 +87,26 @@ final class PartitionCall implements Attempt.Listener {
         startAttempt(connection, kind, requireNonNull(connection.getAnnouncement()), false);
     }
 
-    /** {@code timeoutNanos} is the time that the fan-out had at its start. */
-    void hedgeIfLate(long nowNanos, long timeoutNanos) {
+    void hedgeIfLate(HedgePolicy.Conditions conditions) {
         Attempt latest = done ? null : findLatestPendingAttempt();
         if (latest == null || !latest.isAwaitingAnswer()) {
             return;
         }
-        LeafConnection other =
-                replicas.selectConnection(this::isEligible, context.input().replicaSeed(), nowNanos);
-        if (other == null || other.getDetector().isSuspected(nowNanos)) {
+        HedgePolicy policy = new HedgePolicy(
+                conditions, latest.getConnection(), latest.getLatestFrame().sentNanos());
+        if (!policy.isLate()) {
             return;
         }
-        HedgePolicy policy = replicas.getHedgePolicy();
-        long delayNanos = policy.getDelayNanos(other.getDetector().estimateLatencyNanos(nowNanos), timeoutNanos);
-        if (latest.getConnection().getDetector().isSuspected(nowNanos, timeoutNanos)) {
-            startAttempt(other, AttemptKind.FAILOVER);
-        } else if (nowNanos - latest.getLatestFrame().sentNanos() >= delayNanos) {
+        latest.getConnection().ejectReplica(conditions.nowNanos());
+        LeafConnection other = replicas.selectConnection(
+                candidate -> isEligible(candidate) && policy.isResponsive(candidate),
+                context.input().replicaSeed(),
+                conditions.nowNanos());
+        if (other != null) {
             startAttempt(other, AttemptKind.HEDGE);
+            if (!done && isEligible(other) && policy.allowsFailover(other)) {
+                startAttempt(other, AttemptKind.FAILOVER);
+            }
         }
     }
 
@@ -115,9 +117,7 @@ final class PartitionCall implements Attempt.Listener {
 
     @Override
     public void onFrameSent() {
-        if (context.input().routedPartitions().add(target.partition())) {
-            replicas.getHedgePolicy().recordCall();
-        }
+        context.input().routedPartitions().add(target.partition());
     }
 
     @Override
@@ -188,9 +188,14 @@ final class PartitionCall implements Attempt.Listener {
         Transfer transfer = untrimmed
                 ? policy.selectUntrimmed(version.signature())
                 : policy.selectTransfer(connection, version.signature(), account, context.payloads(), startNanos);
-        if (kind == AttemptKind.HEDGE && !tryPayForHedge(transfer, account)) {
-            account.close();
-            return;
+        if (kind == AttemptKind.HEDGE && transfer instanceof PlainTransfer) {
+            int requiredBytes = requireNonNull(findLatestPendingAttempt())
+                    .getLatestFrame()
+                    .content()
+                    .requiredBytes();
+            if (!account.tryReserveFrames(requiredBytes, requiredBytes)) {
+                return;
+            }
         }
         if (!listener.prepareSend(version.signature())) {
             account.close();
@@ -200,16 +205,6 @@ final class PartitionCall implements Attempt.Listener {
         Attempt attempt = new Attempt(context, connection, version, kind, transfer, account, this);
         attempts.add(attempt);
         attempt.start(startNanos);
-    }
-
-    /** A reuse frame's bytes were reserved when it was selected. */
-    private boolean tryPayForHedge(Transfer transfer, ByteBudget.Account account) {
-        int requiredBytes = requireNonNull(findLatestPendingAttempt())
-                .getLatestFrame()
-                .content()
-                .requiredBytes();
-        return (transfer instanceof ReuseTransfer || account.tryReserveFrames(requiredBytes, requiredBytes))
-                && replicas.getHedgePolicy().tryAcquireHedge();
     }
 
     private boolean isEligible(LeafConnection connection) {

@@ -10,7 +10,6 @@ import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.Topology;
-import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.core.snapshot.ColdStartRows;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.transport.Message.DesiredState;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterView {
     private final LongSupplier clock;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private final Map<String, HedgePolicy> hedgePolicies = new ConcurrentHashMap<>();
     private final Map<String, ByteBudget> byteBudgets = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
@@ -124,10 +122,6 @@ public final class ClusterView {
     /** Returns the budget that all lanes share for one leaf. */
     ByteBudget getByteBudget(String leafId, int laneCount) {
         return byteBudgets.computeIfAbsent(leafId, _ -> new ByteBudget(laneCount));
-    }
-
-    HedgePolicy getHedgePolicy(String partition) {
-        return hedgePolicies.computeIfAbsent(partition, _ -> new HedgePolicy());
     }
 
     List<LeafEndpoint> getLeaves() {
