@@ -4,9 +4,9 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.ingest.LoadSchema.ID_SLOT;
 
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.ingest.file.ColumnResolver;
 import io.trimfan.ingest.file.FeatureFileReader;
 import io.trimfan.ingest.file.FeatureFileReader.Chunk;

@@ -3,8 +3,8 @@ package io.trimfan.ingest;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.ingest.LoadSchema.ID_SLOT;
 
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.value.ElementCodec;
 import io.trimfan.core.value.EventTimes;

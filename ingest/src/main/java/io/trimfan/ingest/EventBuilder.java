@@ -2,8 +2,8 @@ package io.trimfan.ingest;
 
 import static io.trimfan.ingest.LoadSchema.ID_SLOT;
 
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupWriter;
 import io.trimfan.core.row.PackedGroup;

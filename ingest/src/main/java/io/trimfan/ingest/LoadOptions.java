@@ -2,7 +2,7 @@ package io.trimfan.ingest;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.ingest.file.ReadOptions;
 import java.util.List;
 

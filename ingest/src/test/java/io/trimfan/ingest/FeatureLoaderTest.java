@@ -1,6 +1,6 @@
 package io.trimfan.ingest;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static io.trimfan.ingest.TestLoad.AGE;
 import static io.trimfan.ingest.TestLoad.CTR;
 import static java.util.stream.Collectors.joining;

@@ -1,13 +1,13 @@
 package io.trimfan.ingest;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static io.trimfan.ingest.TestLoad.AGE;
 import static io.trimfan.ingest.TestLoad.CTR;
 import static io.trimfan.ingest.TestLoad.TAGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.ingest.file.DecimalMark;
 import io.trimfan.ingest.file.ReadOptions;

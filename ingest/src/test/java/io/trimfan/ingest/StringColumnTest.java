@@ -1,13 +1,13 @@
 package io.trimfan.ingest;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.Json;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.ingest.CatalogInferrer.Draft;
 import io.trimfan.ingest.file.CsvStrings;

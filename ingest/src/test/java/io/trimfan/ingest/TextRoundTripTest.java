@@ -1,14 +1,14 @@
 package io.trimfan.ingest;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.trimfan.core.Json;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.testing.FeatureArbitraries;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.core.value.ValueJson;

@@ -3,10 +3,10 @@ package io.trimfan.leaf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.deployment.ModelVersion;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.importer.ModelImporter;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.trimfan.model;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.Precision;

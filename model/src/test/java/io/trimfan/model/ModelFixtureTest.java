@@ -3,9 +3,9 @@ package io.trimfan.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.model.importer.ModelImporter;
 import io.trimfan.model.offline.FileScorer;
 import io.trimfan.model.testing.ModelFixture;

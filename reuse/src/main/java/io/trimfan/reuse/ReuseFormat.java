@@ -1,7 +1,7 @@
 package io.trimfan.reuse;
 
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.trimfan.storeserver;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.raft.RaftReplica;

@@ -1,7 +1,7 @@
 package io.trimfan.storeserver;
 
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.change.ChangeBatch;
 import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.change.EntityChange;

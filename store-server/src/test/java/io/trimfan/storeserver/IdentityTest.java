@@ -9,7 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.net.HostAndPort;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
 import io.trimfan.node.TlsFiles;

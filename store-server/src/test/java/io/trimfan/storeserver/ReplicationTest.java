@@ -5,7 +5,7 @@ import static io.trimfan.storeserver.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.change.EntityChange;

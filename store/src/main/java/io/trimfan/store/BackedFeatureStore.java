@@ -6,7 +6,7 @@ import static io.trimfan.store.backend.StoreFutures.startOperation;
 import com.google.common.collect.Maps;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import io.trimfan.store.backend.ChangeWriter;

@@ -1,7 +1,7 @@
 package io.trimfan.store;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.StoreFutures;
 import java.util.List;

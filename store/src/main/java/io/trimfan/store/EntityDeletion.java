@@ -1,6 +1,6 @@
 package io.trimfan.store;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.change.EntityChange;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.trimfan.store;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import java.util.Arrays;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.trimfan.store;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.store.backend.RowChange;

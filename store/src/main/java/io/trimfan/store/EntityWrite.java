@@ -5,7 +5,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import com.google.common.collect.Lists;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.RowFormat;

@@ -1,7 +1,7 @@
 package io.trimfan.store;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
-import static io.trimfan.core.catalog.Scope.USER;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.USER;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,10 +11,10 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.reuse.CacheReport;
 import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.Message.DesiredState;

@@ -6,14 +6,14 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;

@@ -8,7 +8,7 @@ import io.trimfan.bench.check.RowBlock.Group;
 import io.trimfan.bench.check.RowIndex.RowVersion;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedRequest;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

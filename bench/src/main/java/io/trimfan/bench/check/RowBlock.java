@@ -3,9 +3,9 @@ package io.trimfan.bench.check;
 import static java.util.Objects.requireNonNull;
 
 import io.trimfan.bench.generator.GeneratedFeature;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,7 +1,7 @@
 package io.trimfan.bench.check;
 
 import io.trimfan.bench.generator.LinearSpec;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

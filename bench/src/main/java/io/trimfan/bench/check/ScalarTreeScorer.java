@@ -2,7 +2,7 @@ package io.trimfan.bench.check;
 
 import com.google.common.primitives.Floats;
 import io.trimfan.bench.generator.TreeSpec;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.util.Arrays;
 
 /**

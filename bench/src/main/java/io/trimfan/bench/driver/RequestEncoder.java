@@ -7,8 +7,8 @@ import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedFeature;
 import io.trimfan.bench.generator.GeneratedRequest;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.trimfan.bench.generator;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

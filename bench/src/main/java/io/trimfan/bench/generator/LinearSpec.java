@@ -3,7 +3,7 @@ package io.trimfan.bench.generator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.trimfan.core.Json;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

@@ -2,8 +2,8 @@ package io.trimfan.bench.generator;
 
 import com.google.common.collect.Lists;
 import io.trimfan.bench.workload.ModelShape;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.trimfan.bench.generator.TreeSpec.Split;
 import io.trimfan.bench.generator.TreeSpec.Tree;
 import io.trimfan.core.Json;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;

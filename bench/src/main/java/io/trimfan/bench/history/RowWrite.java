@@ -1,6 +1,6 @@
 package io.trimfan.bench.history;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import org.jspecify.annotations.Nullable;
 
 /**

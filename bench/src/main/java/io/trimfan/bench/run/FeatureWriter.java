@@ -17,7 +17,7 @@ import io.trimfan.bench.history.RowWrite;
 import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.workload.Traffic;
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.store.BulkWriter;
 import io.trimfan.store.EntityWrite;

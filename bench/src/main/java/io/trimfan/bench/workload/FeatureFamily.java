@@ -7,9 +7,9 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import org.jspecify.annotations.Nullable;
 
 /**

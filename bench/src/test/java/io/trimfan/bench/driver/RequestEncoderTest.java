@@ -10,7 +10,7 @@ import io.trimfan.bench.TestWorkloads;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedFeature;
 import io.trimfan.bench.generator.GeneratedRequest;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

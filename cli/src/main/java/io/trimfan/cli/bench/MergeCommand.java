@@ -1,7 +1,7 @@
 package io.trimfan.cli.bench;
 
 import io.trimfan.bench.run.DriverResult;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.trimfan.cli.bench;
 
 import io.trimfan.bench.run.PreparedCluster;
 import io.trimfan.bench.workload.Workload;
-import io.trimfan.cli.ClusterOption;
+import io.trimfan.cli.option.ClusterOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

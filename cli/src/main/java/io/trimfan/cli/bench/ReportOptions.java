@@ -7,7 +7,7 @@ import com.google.common.io.MoreFiles;
 import io.trimfan.bench.report.HtmlReport;
 import io.trimfan.bench.report.Report;
 import io.trimfan.bench.report.ReportSummary;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;

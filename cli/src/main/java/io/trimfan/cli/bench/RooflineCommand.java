@@ -7,7 +7,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.net.HostAndPort;
 import io.trimfan.bench.roofline.Roofline;
 import io.trimfan.bench.workload.Workload;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.trimfan.cli.bench;
 
 import io.trimfan.bench.report.Report;
 import io.trimfan.bench.run.BenchRunner;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -2,10 +2,10 @@ package io.trimfan.cli.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.trimfan.cli.ClusterOption;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.ClusterOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.trimfan.cli.cluster;
 
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.NodeRole;

@@ -1,7 +1,7 @@
 package io.trimfan.cli.cluster;
 
-import io.trimfan.cli.OutputOption;
 import io.trimfan.cli.cluster.ClusterStatus.NodeStatus;
+import io.trimfan.cli.option.OutputOption;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

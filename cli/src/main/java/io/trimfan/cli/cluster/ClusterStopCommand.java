@@ -1,6 +1,6 @@
 package io.trimfan.cli.cluster;
 
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.launcher.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

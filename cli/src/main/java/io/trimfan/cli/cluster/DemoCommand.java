@@ -6,7 +6,7 @@ import io.trimfan.bench.report.ReportSummary;
 import io.trimfan.bench.run.BenchRunner;
 import io.trimfan.bench.run.RunOptions;
 import io.trimfan.bench.workload.Workload;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.StoreSpec;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.trimfan.cli.credentials;
 
 import com.google.common.base.Joiner;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.node.Credentials;

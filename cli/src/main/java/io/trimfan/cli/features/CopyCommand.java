@@ -1,7 +1,7 @@
 package io.trimfan.cli.features;
 
-import io.trimfan.cli.ClusterOption;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.ClusterOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.store.transfer.EntityCounts;
 import io.trimfan.store.transfer.StoreTransfer;
 import java.util.List;

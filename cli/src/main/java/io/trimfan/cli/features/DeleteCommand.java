@@ -6,7 +6,7 @@ import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.ingest.EventOptions;
 import io.trimfan.ingest.EventOptions.Operation;

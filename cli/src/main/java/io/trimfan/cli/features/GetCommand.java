@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.util.RawValue;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.core.value.ValueJson;

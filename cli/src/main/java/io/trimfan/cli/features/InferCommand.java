@@ -3,11 +3,11 @@ package io.trimfan.cli.features;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.ingest.CatalogInferrer;
 import io.trimfan.ingest.CatalogInferrer.Draft;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.trimfan.cli.features;
 
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.store.transfer.EntityCounts;
 import io.trimfan.store.transfer.StoreTransfer;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.trimfan.cli.features;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;
 import io.trimfan.store.FeatureStore;

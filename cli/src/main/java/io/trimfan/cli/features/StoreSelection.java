@@ -1,6 +1,6 @@
 package io.trimfan.cli.features;
 
-import io.trimfan.cli.ClusterOption;
+import io.trimfan.cli.option.ClusterOption;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

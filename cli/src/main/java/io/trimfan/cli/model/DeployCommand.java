@@ -1,7 +1,7 @@
 package io.trimfan.cli.model;
 
-import io.trimfan.cli.ClusterOption;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.ClusterOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.cli.rollout.PreflightOptions;
 import io.trimfan.cli.rollout.ReasonOption;
 import io.trimfan.cli.rollout.WaitOption;

@@ -1,9 +1,9 @@
 package io.trimfan.cli.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.trimfan.cli.OutputOption;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.model.Model;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.importer.Ambiguity;

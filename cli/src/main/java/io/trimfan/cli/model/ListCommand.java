@@ -1,8 +1,8 @@
 package io.trimfan.cli.model;
 
 import com.google.common.collect.Maps;
-import io.trimfan.cli.ClusterOption;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.ClusterOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;

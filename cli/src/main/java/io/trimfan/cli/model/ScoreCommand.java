@@ -1,6 +1,6 @@
 package io.trimfan.cli.model;
 
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.model.Link;
 import io.trimfan.model.Model;

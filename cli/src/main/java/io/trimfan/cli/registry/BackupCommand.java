@@ -1,7 +1,7 @@
 package io.trimfan.cli.registry;
 
-import io.trimfan.cli.ClusterOption;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.ClusterOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.RecoveryAdmin;
 import java.io.IOException;

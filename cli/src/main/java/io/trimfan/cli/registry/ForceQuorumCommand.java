@@ -1,6 +1,6 @@
 package io.trimfan.cli.registry;
 
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.registry.server.QuorumOverride;
 import java.io.IOException;
 import java.nio.file.Path;

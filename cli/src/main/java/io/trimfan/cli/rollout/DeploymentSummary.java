@@ -1,6 +1,6 @@
 package io.trimfan.cli.rollout;
 
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.registry.admin.RegisteredLeaf;

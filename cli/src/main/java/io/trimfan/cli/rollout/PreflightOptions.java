@@ -2,10 +2,10 @@ package io.trimfan.cli.rollout;
 
 import static java.util.stream.Collectors.toCollection;
 
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelVersion;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;

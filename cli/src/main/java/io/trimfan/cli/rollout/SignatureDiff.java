@@ -1,9 +1,9 @@
 package io.trimfan.cli.rollout;
 
-import io.trimfan.cli.OutputOption;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.feature.Feature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.trimfan.cli.rollout;
 
-import io.trimfan.cli.ClusterOption;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.ClusterOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.registry.RegistryClient;
 import picocli.CommandLine.Command;

@@ -1,10 +1,10 @@
 package io.trimfan.cli.rollout;
 
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.node.Credentials;

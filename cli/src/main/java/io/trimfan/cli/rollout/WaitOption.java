@@ -1,7 +1,7 @@
 package io.trimfan.cli.rollout;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.Deployment;

@@ -1,6 +1,6 @@
 package io.trimfan.cli.store;
 
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.store.valkey.StoreAdmin;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.trimfan.cli.store;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

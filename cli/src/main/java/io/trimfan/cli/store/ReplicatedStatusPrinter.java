@@ -1,7 +1,7 @@
 package io.trimfan.cli.store;
 
 import com.google.common.net.HostAndPort;
-import io.trimfan.cli.OutputOption;
+import io.trimfan.cli.option.OutputOption;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.StoreAdministration.NodeReport;
 import io.trimfan.storeserver.StoreAdministration.ShardReport;

@@ -1,6 +1,6 @@
 package io.trimfan.cli.store;
 
-import io.trimfan.cli.ClusterOption;
+import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.replicated.ReplicatedUri;
 import io.trimfan.store.valkey.StoreAdmin;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;

@@ -9,6 +9,8 @@ import com.google.common.collect.Iterables;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;

@@ -1,5 +1,7 @@
 package io.trimfan.core.catalog;
 
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import java.util.List;
 
 /** The features that one pipeline writes together, in canonical order. The list never changes. */

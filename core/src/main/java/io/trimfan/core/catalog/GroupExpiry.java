@@ -3,6 +3,8 @@ package io.trimfan.core.catalog;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

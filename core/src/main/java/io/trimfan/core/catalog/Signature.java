@@ -10,6 +10,8 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Joiner;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.EnumSet;

@@ -1,4 +1,4 @@
-/** Feature definitions, their groups, and the signatures that models derive from them. */
+/** The catalog of features, their groups, and the signatures that models derive from them. */
 @NullMarked
 package io.trimfan.core.catalog;
 

@@ -3,8 +3,8 @@ package io.trimfan.core.column;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.ElementCodec;
 import io.trimfan.core.value.FeatureValue;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.trimfan.core.column;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.value.FeatureValue;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.Arena;

@@ -1,6 +1,6 @@
 package io.trimfan.core.column;
 
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.util.List;
 
 /** The numbers of a signature's nullable columns that have one row in all, and one row per candidate. */

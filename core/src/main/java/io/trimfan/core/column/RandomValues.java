@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.value.ElementCodec;
 import io.trimfan.core.value.FeatureValue;
 import java.util.ArrayList;

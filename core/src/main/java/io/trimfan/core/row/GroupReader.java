@@ -1,9 +1,9 @@
 package io.trimfan.core.row;
 
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.column.ColumnSource;
 import io.trimfan.core.column.PayloadWriter;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout.SparseSection;
 import io.trimfan.core.value.FeatureValue;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.trimfan.core.row;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout.SparseSection;
 import io.trimfan.core.value.ElementCodec;
 import io.trimfan.core.value.FeatureValue;

@@ -1,7 +1,7 @@
 package io.trimfan.core.row;
 
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

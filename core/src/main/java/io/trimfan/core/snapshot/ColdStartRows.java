@@ -1,7 +1,7 @@
 package io.trimfan.core.snapshot;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;

@@ -1,8 +1,8 @@
 package io.trimfan.core.snapshot;
 
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.column.Column;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import java.util.ArrayList;
 import java.util.BitSet;

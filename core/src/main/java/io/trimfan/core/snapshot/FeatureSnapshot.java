@@ -2,9 +2,9 @@ package io.trimfan.core.snapshot;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.Column;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;

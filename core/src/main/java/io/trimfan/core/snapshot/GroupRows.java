@@ -3,7 +3,7 @@ package io.trimfan.core.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupReader;
 import io.trimfan.core.row.PackedGroup;

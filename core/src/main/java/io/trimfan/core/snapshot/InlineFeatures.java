@@ -2,9 +2,9 @@ package io.trimfan.core.snapshot;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.column.Column;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.value.FeatureValue;
 import java.util.Collection;
 import java.util.Collections;

@@ -2,11 +2,11 @@ package io.trimfan.core.snapshot;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnRun;
 import io.trimfan.core.column.PayloadColumns;
 import io.trimfan.core.column.PresenceCount;
+import io.trimfan.core.feature.Scope;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;

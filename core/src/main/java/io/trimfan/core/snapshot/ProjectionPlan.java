@@ -1,8 +1,8 @@
 package io.trimfan.core.snapshot;
 
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.PresenceCount;
+import io.trimfan.core.feature.Scope;
 import java.util.ArrayList;
 import java.util.List;
 

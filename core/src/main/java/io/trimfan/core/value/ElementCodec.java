@@ -6,8 +6,8 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
 import java.math.BigDecimal;
 
 /**

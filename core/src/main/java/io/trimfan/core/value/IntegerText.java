@@ -1,7 +1,7 @@
 package io.trimfan.core.value;
 
 import com.google.common.base.CharMatcher;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 import java.math.BigDecimal;
 
 /** Decides whether the text of a whole number still has all the digits of the integer that it came from. */

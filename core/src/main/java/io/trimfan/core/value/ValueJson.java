@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.primitives.Longs;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.io.IOException;
 import java.util.Map;
 

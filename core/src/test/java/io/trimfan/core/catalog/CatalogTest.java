@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.testing.FeatureProviders;
 import io.trimfan.core.value.FeatureValue;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.trimfan.core.column;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.Column.Shape;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
 import java.util.BitSet;
 import java.util.stream.IntStream;

@@ -2,15 +2,15 @@ package io.trimfan.core.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.ColumnRun;
 import io.trimfan.core.column.PayloadBuilder;
 import io.trimfan.core.column.PayloadColumns;
 import io.trimfan.core.column.PresenceCount;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package io.trimfan.core.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
 import java.util.List;
 import java.util.Map;

@@ -4,10 +4,10 @@ import static io.trimfan.core.testing.FeatureArbitraries.selectSignature;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.testing.FeatureProviders;
 import io.trimfan.core.testing.RandomRequest;
 import io.trimfan.core.testing.RandomRequest.Mix;

@@ -1,10 +1,10 @@
 package io.trimfan.core.testing;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

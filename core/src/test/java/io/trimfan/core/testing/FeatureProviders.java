@@ -1,7 +1,7 @@
 package io.trimfan.core.testing;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 import java.util.List;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Provide;

@@ -2,11 +2,11 @@ package io.trimfan.core.testing;
 
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.ColdStartRow;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;

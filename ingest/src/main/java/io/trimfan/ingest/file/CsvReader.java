@@ -5,7 +5,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.ingest.file.CsvTokenizer.CsvRecord;
 import java.io.IOException;
 import java.io.StringReader;

@@ -1,6 +1,6 @@
 package io.trimfan.ingest.file;
 
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.trimfan.core.JsonErrors;
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.trimfan.ingest.file;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.ElementCodec;
 import java.util.ArrayList;
 import java.util.Arrays;

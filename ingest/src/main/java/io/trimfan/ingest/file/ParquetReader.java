@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Lists;
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.trimfan.ingest.file;
 
 import static io.trimfan.ingest.file.ColumnResolver.normalizeName;
 
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.ingest.file.FeatureFileReader.Chunk;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.trimfan.ingest.file;
 
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 
 /**
  * Receives values in the form in which a file holds them. A <em>slot</em> is the number that the {@link

@@ -2,10 +2,10 @@ package io.trimfan.microbench.api;
 
 import com.google.common.primitives.Floats;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.ColdStartRows;
 import io.trimfan.core.snapshot.FeatureSnapshot;

@@ -2,12 +2,12 @@ package io.trimfan.microbench.format;
 
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.RowPacker;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupWriter;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;

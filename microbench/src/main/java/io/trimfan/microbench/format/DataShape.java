@@ -5,7 +5,7 @@ import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.workload.FeatureFamily;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.core.Json;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 

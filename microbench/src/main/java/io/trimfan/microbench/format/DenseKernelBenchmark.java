@@ -1,6 +1,6 @@
 package io.trimfan.microbench.format;
 
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupTransposer;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Param;

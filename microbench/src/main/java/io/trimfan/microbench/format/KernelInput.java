@@ -1,12 +1,12 @@
 package io.trimfan.microbench.format;
 
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.PackedRows;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.trimfan.microbench.format.KernelInput.ROW_COUNT;
 
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupTransposer;
 import io.trimfan.core.row.PackedRows;
 import java.util.Arrays;

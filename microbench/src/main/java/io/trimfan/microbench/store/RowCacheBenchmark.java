@@ -1,7 +1,7 @@
 package io.trimfan.microbench.store;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.fetch.RequiredGroups;

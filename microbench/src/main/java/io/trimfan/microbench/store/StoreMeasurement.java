@@ -1,6 +1,6 @@
 package io.trimfan.microbench.store;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
 
 import com.google.common.base.Stopwatch;
 import io.trimfan.bench.generator.Dataset;

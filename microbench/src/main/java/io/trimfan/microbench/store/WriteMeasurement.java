@@ -1,6 +1,6 @@
 package io.trimfan.microbench.store;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
 
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;

@@ -4,7 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.stream.Collectors.joining;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.util.Collection;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

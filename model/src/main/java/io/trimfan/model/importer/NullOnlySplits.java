@@ -1,7 +1,7 @@
 package io.trimfan.model.importer;
 
 import com.google.common.collect.ImmutableSet;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.TreeInput;

@@ -2,8 +2,8 @@ package io.trimfan.model.offline;
 
 import com.google.common.primitives.Floats;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.model.Model;
 import io.trimfan.model.ReferenceScorer;
 import java.io.IOException;

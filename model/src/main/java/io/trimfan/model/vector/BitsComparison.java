@@ -1,6 +1,6 @@
 package io.trimfan.model.vector;
 
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.tree.TreeNode;
 
 /**

@@ -2,7 +2,7 @@ package io.trimfan.model.vector;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.ValueType;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 

@@ -1,7 +1,7 @@
 package io.trimfan.model.vector;
 
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.Link;
 import java.lang.foreign.MemorySegment;
 

@@ -1,14 +1,14 @@
 package io.trimfan.model.vector;
 
 import com.google.common.primitives.ImmutableDoubleArray;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
 import io.trimfan.core.column.PresenceCount;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.LinearModel;
 import io.trimfan.model.Link;
 import io.trimfan.model.TreeEnsemble;

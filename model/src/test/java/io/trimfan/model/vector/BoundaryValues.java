@@ -1,7 +1,7 @@
 package io.trimfan.model.vector;
 
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.tree.InputEncoding;
 import java.util.SplittableRandom;

@@ -2,8 +2,8 @@ package io.trimfan.model.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.column.PayloadBuilder;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.Model;
 import io.trimfan.model.testing.ModelFixture;

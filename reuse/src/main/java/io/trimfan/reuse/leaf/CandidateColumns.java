@@ -2,7 +2,7 @@ package io.trimfan.reuse.leaf;
 
 import com.google.common.primitives.Longs;
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import java.util.Arrays;
 import java.util.List;
 

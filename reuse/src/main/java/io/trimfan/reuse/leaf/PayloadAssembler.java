@@ -3,11 +3,11 @@ package io.trimfan.reuse.leaf;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PresenceCount;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.reuse.ReuseFormat;
 import java.lang.foreign.MemorySegment;

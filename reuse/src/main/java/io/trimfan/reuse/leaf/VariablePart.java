@@ -2,7 +2,7 @@ package io.trimfan.reuse.leaf;
 
 import com.google.common.primitives.Longs;
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;

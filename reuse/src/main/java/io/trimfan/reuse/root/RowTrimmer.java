@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.Bytes;
 import io.trimfan.core.LruCache;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupTrimmer;
 import io.trimfan.core.row.Row;

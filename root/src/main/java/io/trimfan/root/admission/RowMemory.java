@@ -3,7 +3,7 @@ package io.trimfan.root.admission;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.admission.MemoryBudget.Reservation;

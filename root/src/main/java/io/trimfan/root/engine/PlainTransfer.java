@@ -1,7 +1,7 @@
 package io.trimfan.root.engine;
 
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Scope;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.trimfan.root.engine;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.fetch.RowCache;

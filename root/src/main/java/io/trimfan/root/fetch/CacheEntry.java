@@ -3,7 +3,7 @@ package io.trimfan.root.fetch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.trimfan.root.fetch;
 
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package io.trimfan.root.fetch;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.trimfan.root.fetch;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.store.EntityKey;
 import java.util.BitSet;

@@ -1,6 +1,6 @@
 package io.trimfan.root.fetch;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.FeatureStore;

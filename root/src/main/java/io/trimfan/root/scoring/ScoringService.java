@@ -1,8 +1,8 @@
 package io.trimfan.root.scoring;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;

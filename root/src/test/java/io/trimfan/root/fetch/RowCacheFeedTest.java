@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.store.EntityKey;

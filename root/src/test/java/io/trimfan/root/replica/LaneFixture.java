@@ -1,10 +1,10 @@
 package io.trimfan.root.replica;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.node.Credentials;
 import io.trimfan.root.admission.AdmissionController;
 import io.trimfan.root.admission.RootMemory;

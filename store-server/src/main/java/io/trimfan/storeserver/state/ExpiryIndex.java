@@ -1,6 +1,6 @@
 package io.trimfan.storeserver.state;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.change.StoredEntity;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package io.trimfan.storeserver.state;
 
 import com.google.common.hash.Hashing;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.trimfan.storeserver.state;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.change.StoredEntity;
 import io.trimfan.storeserver.ShardReplica.ChangePage;
 import io.trimfan.storeserver.ShardReplica.Proof;

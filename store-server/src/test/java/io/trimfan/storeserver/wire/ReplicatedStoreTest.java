@@ -1,6 +1,6 @@
 package io.trimfan.storeserver.wire;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,6 @@
 package io.trimfan.store.backend;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.FetchPart;
 import io.trimfan.store.StoreScan;

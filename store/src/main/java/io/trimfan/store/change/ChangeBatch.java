@@ -3,7 +3,7 @@ package io.trimfan.store.change;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.change.EntityChange.Kind;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;

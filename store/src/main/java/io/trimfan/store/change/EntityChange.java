@@ -2,7 +2,7 @@ package io.trimfan.store.change;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import java.util.Arrays;
 import java.util.List;
 

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteArrayDataOutput;
 import io.trimfan.core.Bytes;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.value.FeatureValue;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package io.trimfan.store.feed;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import java.util.BitSet;
 
 /**

@@ -1,7 +1,7 @@
 package io.trimfan.store.feed;
 
 import com.google.common.net.HostAndPort;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

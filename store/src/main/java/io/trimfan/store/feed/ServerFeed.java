@@ -2,7 +2,7 @@ package io.trimfan.store.feed;
 
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.FeedSource.Authority;
 import io.trimfan.store.feed.FeedSource.Position;
 import io.trimfan.store.feed.FeedSource.Shard;

@@ -2,7 +2,7 @@ package io.trimfan.store.replicated;
 
 import static java.util.Objects.requireNonNull;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.FetchPart;

@@ -2,7 +2,7 @@ package io.trimfan.store.replicated;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.feed.ChangeListener;

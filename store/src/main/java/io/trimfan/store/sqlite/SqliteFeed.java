@@ -1,6 +1,6 @@
 package io.trimfan.store.sqlite;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.ChangeFeed;
 import io.trimfan.store.feed.ChangeListener;
 import java.sql.Connection;

@@ -1,6 +1,6 @@
 package io.trimfan.store.sqlite;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.backend.StoreFutures;

@@ -2,7 +2,7 @@ package io.trimfan.store.transfer;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.change.EntityChange;

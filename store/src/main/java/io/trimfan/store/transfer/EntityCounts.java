@@ -1,6 +1,6 @@
 package io.trimfan.store.transfer;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.change.EntityChange;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.trimfan.store.valkey;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Longs;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.FeedSource.Sink;
 import java.util.List;
 import java.util.Objects;

@@ -6,7 +6,7 @@ import io.lettuce.core.Range;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
 import io.lettuce.core.ZRange;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.FetchPart;
 import io.trimfan.store.StoreScan;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.collect.Lists;
 import io.lettuce.core.KeyValue;
 import io.lettuce.core.cluster.SlotHash;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.change.StoredEntity;
 import java.util.HexFormat;

@@ -15,7 +15,7 @@ import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.CommandType;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.valkey.ValkeyNode.Purpose;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

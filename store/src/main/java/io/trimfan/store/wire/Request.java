@@ -2,7 +2,7 @@ package io.trimfan.store.wire;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.EntityKey;
 import java.util.List;
 

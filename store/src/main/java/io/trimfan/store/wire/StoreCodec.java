@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.change.EntityChange;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.RowFormat;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.trimfan.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.EntityKey;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.trimfan.store.sqlite;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
-import static io.trimfan.core.catalog.Scope.USER;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.USER;
 import static io.trimfan.store.FeatureStoreContract.createGroup;
 import static io.trimfan.store.FeatureStoreContract.createWrites;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;

@@ -1,6 +1,6 @@
 package io.trimfan.store.sqlite;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

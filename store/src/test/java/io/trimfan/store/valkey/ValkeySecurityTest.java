@@ -1,6 +1,6 @@
 package io.trimfan.store.valkey;
 
-import static io.trimfan.core.catalog.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static io.trimfan.store.FeatureStoreContract.createGroup;
 import static io.trimfan.store.FeatureStoreContract.createWrites;
 import static io.trimfan.store.FeatureStoreContract.fetchRow;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.change.EntityChange;

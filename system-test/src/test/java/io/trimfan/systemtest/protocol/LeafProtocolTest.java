@@ -6,10 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.launcher.JavaCommand;
 import io.trimfan.launcher.Node;
 import io.trimfan.launcher.NodeRole;

@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.ColdStartRow;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.ModelVersion;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.snapshot.Unscored;

@@ -3,7 +3,7 @@ package io.trimfan.systemtest.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.snapshot.FetchedRows;
 import java.util.stream.IntStream;

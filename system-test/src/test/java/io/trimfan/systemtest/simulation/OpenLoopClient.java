@@ -1,7 +1,7 @@
 package io.trimfan.systemtest.simulation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;

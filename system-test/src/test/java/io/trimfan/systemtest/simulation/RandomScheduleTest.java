@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.root.scoring.ScoreResult;
 import java.time.Duration;

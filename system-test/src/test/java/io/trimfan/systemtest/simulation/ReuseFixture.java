@@ -1,9 +1,9 @@
 package io.trimfan.systemtest.simulation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.reuse.CacheReport;
 import io.trimfan.reuse.ReuseFormat;

@@ -6,7 +6,7 @@ import static io.trimfan.systemtest.simulation.ReuseFixture.SMALL_ROOT_CACHE_BYT
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.reuse.ReuseFormat;

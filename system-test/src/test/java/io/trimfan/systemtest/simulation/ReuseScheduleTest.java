@@ -4,11 +4,11 @@ import static io.trimfan.systemtest.simulation.ReuseFixture.CANDIDATES_PER_REQUE
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.ColdStartRow;
-import io.trimfan.core.catalog.Feature;
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
-import io.trimfan.core.catalog.ValueType;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
 import java.time.Duration;
 import java.util.List;

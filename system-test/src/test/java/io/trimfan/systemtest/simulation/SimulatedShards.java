@@ -3,7 +3,7 @@ package io.trimfan.systemtest.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.net.HostAndPort;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.store.feed.ChangeListener;

@@ -1,8 +1,8 @@
 package io.trimfan.systemtest.simulation;
 
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;

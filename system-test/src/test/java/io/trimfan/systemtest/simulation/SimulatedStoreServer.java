@@ -1,7 +1,7 @@
 package io.trimfan.systemtest.simulation;
 
 import com.google.common.net.HostAndPort;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.FeedSource.Position;
 import io.trimfan.store.feed.FeedSource.Sink;
 import io.trimfan.store.feed.FeedSource.Subscription;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.net.HostAndPort;
-import io.trimfan.core.catalog.Feature;
-import io.trimfan.core.catalog.Scope;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
-import io.trimfan.core.catalog.ValueType;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;

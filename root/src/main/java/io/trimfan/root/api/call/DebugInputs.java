@@ -5,7 +5,7 @@ import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.core.value.ValueJson;

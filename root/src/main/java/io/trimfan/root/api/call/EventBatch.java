@@ -1,6 +1,6 @@
 package io.trimfan.root.api.call;
 
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.EntityEvent;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.trimfan.root.api.call;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.root.scoring.ScoringService;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.protobuf.CodedInputStream;
 import io.trimfan.api.v1.ScoreRequest;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.api.call.FeatureResolver;
 import io.trimfan.root.api.call.ScoreArguments;

@@ -6,7 +6,7 @@ import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
 import com.fasterxml.jackson.core.JsonParser;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.catalog.Scope;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.value.EventTimes;
 import io.trimfan.core.value.ValueJson;
 import io.trimfan.root.api.call.ApiLimits;

@@ -11,7 +11,7 @@ import com.google.protobuf.UnknownFieldSet;
 import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.catalog.Feature;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.root.api.FakeScoringService;
 import io.trimfan.root.api.call.FeatureResolver;

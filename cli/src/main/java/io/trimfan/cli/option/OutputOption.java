@@ -1,4 +1,4 @@
-package io.trimfan.cli;
+package io.trimfan.cli.option;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

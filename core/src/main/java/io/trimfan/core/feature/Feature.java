@@ -1,4 +1,4 @@
-package io.trimfan.core.catalog;
+package io.trimfan.core.feature;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElse;

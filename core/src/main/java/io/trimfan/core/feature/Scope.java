@@ -1,4 +1,4 @@
-package io.trimfan.core.catalog;
+package io.trimfan.core.feature;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;

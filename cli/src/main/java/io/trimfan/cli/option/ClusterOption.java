@@ -1,4 +1,4 @@
-package io.trimfan.cli;
+package io.trimfan.cli.option;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterFile;
