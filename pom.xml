@@ -14,6 +14,7 @@
     <module>node</module>
     <module>transport</module>
     <module>registry</module>
+    <module>registry-server</module>
     <module>store</module>
     <module>store-server</module>
     <module>ingest</module>

@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>trimfan-registry</artifactId>
-  <description>Registry client and server, on ZooKeeper.</description>
+  <description>The registry's client and its administration, on ZooKeeper.</description>
 
   <dependencies>
     <dependency>
@@ -27,20 +27,6 @@
     <dependency>
       <groupId>org.apache.curator</groupId>
       <artifactId>curator-recipes</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.dropwizard.metrics</groupId>
-      <artifactId>metrics-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.xerial.snappy</groupId>
-      <artifactId>snappy-java</artifactId>
-    </dependency>
-    <dependency>
-      <!-- ZooKeeper's AuthenticationProvider names a servlet type in a method that is never called. -->
-      <groupId>javax.servlet</groupId>
-      <artifactId>javax.servlet-api</artifactId>
-      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>

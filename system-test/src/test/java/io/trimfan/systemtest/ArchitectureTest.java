@@ -23,20 +23,21 @@ class ArchitectureTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            core      | core
-            api       | api
-            client    | api
-            reuse     | core
-            model     | core
-            node      | core
-            store     | core node transport
-            ingest    | core store
-            transport | core node reuse
-            registry  | core node
-            launcher  | core node registry store
-            leaf      | core node registry transport model reuse
-            root      | core node registry transport store api reuse
-            bench     | core node registry store api client model launcher
+            core           | core
+            api            | api
+            client         | api
+            reuse          | core
+            model          | core
+            node           | core
+            store          | core node transport
+            ingest         | core store
+            transport      | core node reuse
+            registry       | core node
+            registryserver | core node registry
+            launcher       | core node registry store
+            leaf           | core node registry transport model reuse
+            root           | core node registry transport store api reuse
+            bench          | core node registry store api client model launcher
             """)
     void moduleUsesOnlyItsAllowedDependencies(String module, String allowedModules) {
         String[] allowedPackages = Pattern.compile(" ")
@@ -53,12 +54,22 @@ class ArchitectureTest {
     }
 
     @Test
-    void clientApiHasNoPackageCycle() {
-        slices().matching("io.trimfan.root.(**)")
+    void packagesHaveNoCycle() {
+        slices().matching("io.trimfan.(**)")
                 .that(describe(
-                        "are in the client API", slice -> slice.getNamePart(1).startsWith("api")))
+                        "are outside the store", slice -> !slice.getNamePart(1).startsWith("store")))
                 .should()
                 .beFreeOfCycles()
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyTheRegistryServerExtendsZooKeeperInternals() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.trimfan.registryserver..")
+                .should()
+                .beAssignableTo(resideInAPackage("org.apache.zookeeper.server.."))
                 .check(CLASSES);
     }
 

@@ -1,7 +1,7 @@
 package io.trimfan.cli.registry;
 
 import io.trimfan.cli.option.OutputOption;
-import io.trimfan.registry.server.QuorumOverride;
+import io.trimfan.registryserver.QuorumOverride;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,9 +2,9 @@ package io.trimfan.cli.registry;
 
 import io.trimfan.node.Credentials;
 import io.trimfan.node.OldGenerationCollector;
-import io.trimfan.registry.server.MemberAddress;
-import io.trimfan.registry.server.RegistryOptions;
-import io.trimfan.registry.server.RegistryServer;
+import io.trimfan.registryserver.MemberAddress;
+import io.trimfan.registryserver.RegistryOptions;
+import io.trimfan.registryserver.RegistryServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

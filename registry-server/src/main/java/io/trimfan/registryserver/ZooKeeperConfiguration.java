@@ -1,4 +1,4 @@
-package io.trimfan.registry.server;
+package io.trimfan.registryserver;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;

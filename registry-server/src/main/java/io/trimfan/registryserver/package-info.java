@@ -1,5 +1,5 @@
 /** One member of the registry: a ZooKeeper server that distrusts its own disk. */
 @NullMarked
-package io.trimfan.registry.server;
+package io.trimfan.registryserver;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,8 @@
-package io.trimfan.registry.server;
+package io.trimfan.registryserver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.registry.server.VotingGate.Decision;
+import io.trimfan.registryserver.VotingGate.Decision;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;

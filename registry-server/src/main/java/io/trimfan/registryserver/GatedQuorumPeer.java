@@ -1,7 +1,7 @@
-package io.trimfan.registry.server;
+package io.trimfan.registryserver;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.trimfan.registry.server.VotingGate.Decision;
+import io.trimfan.registryserver.VotingGate.Decision;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

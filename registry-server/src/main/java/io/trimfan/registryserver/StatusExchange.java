@@ -1,4 +1,4 @@
-package io.trimfan.registry.server;
+package io.trimfan.registryserver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package io.trimfan.registry.server;
+package io.trimfan.registryserver;
 
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.FunctionCounter;

@@ -1,4 +1,4 @@
-package io.trimfan.registry.server;
+package io.trimfan.registryserver;
 
 import java.util.Collections;
 import java.util.Comparator;
