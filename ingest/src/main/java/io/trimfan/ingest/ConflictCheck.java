@@ -52,7 +52,7 @@ final class ConflictCheck implements Closeable {
     /** Whether two of {@code files}, which are in reading order, could conflict. */
     static boolean isRequired(List<InputFile> files) {
         return IntStream.range(1, files.size())
-                .anyMatch(index -> !files.get(index - 1).isOrderedWith(files.get(index)));
+                .anyMatch(index -> !files.get(index - 1).isOrderedBefore(files.get(index)));
     }
 
     /** Must be called in reading order. */
@@ -145,10 +145,10 @@ final class ConflictCheck implements Closeable {
         InputFile lastFile = files.get(last.fileIndex());
         for (RowDigest digest : digests) {
             InputFile file = files.get(digest.fileIndex());
-            if (digest.valueHash() != last.valueHash() && !file.isOrderedWith(lastFile)) {
+            if (digest.valueHash() != last.valueHash() && !file.isOrderedBefore(lastFile)) {
                 throw invalidArgument(
-                        "id %d has different values in %s and %s, whose names do not show which is newer; list the"
-                                + " files as arguments, oldest first, or give the rows distinct times with --event-time-column",
+                        "id %d has different values in %s and %s, whose order does not show which is newer; load the"
+                                + " files one at a time, oldest first, or give the rows distinct times with --event-time-column",
                         key.id(), file.path(), lastFile.path());
             }
         }

@@ -70,6 +70,38 @@ class DirectoryLoadTest {
         assertThat(load.loadFile(table).writtenRowCount()).isEqualTo(4);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "6262be22a2ad4fe4b1d28bc26547fd62-0, da15bd0c33c74fe18f082767a0938c5c-0",
+        "part-00000-0197a1c2-7b1e-7c3d-9f00-0123456789ab-c000, part-00000-f197a1c2-7b1e-7c3d-9f00-0123456789ab-c000",
+        "part-10, part-9",
+        "day=10/a, day=9/a"
+    })
+    void filesInTheOrderOfAWildcardMustAgree(String firstName, String secondName) throws IOException {
+        Path other = load.writeText("z", "{\"id\":2,\"age\":1}");
+        Path first = load.writeText(firstName, "{\"id\":1,\"age\":2}");
+        Path second = load.writeText(secondName, ROW);
+        assertThat(load.loadFiles(List.of(other, first, second), load.store).error())
+                .contains("id 1 has different values", firstName, secondName);
+        assertThat(load.fetchValues(1)).isNull();
+
+        assertThat(load.loadFiles(List.of(second, first), load.store).error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "base, delta",
+        "part-1, part-2",
+        "day=1/da15bd0c33c74fe18f082767a0938c5c-0, day=2/6262be22a2ad4fe4b1d28bc26547fd62-0"
+    })
+    void laterArgumentWins(String firstName, String secondName) throws IOException {
+        List<Path> files = List.of(load.writeText(firstName, ROW), load.writeText(secondName, "{\"id\":1,\"age\":2}"));
+
+        assertThat(load.loadFiles(files, load.store).error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 2));
+    }
+
     @Test
     void laterPartitionSupersedesConflictingRows() throws IOException {
         load.writeText("table/day=8/a", ROW);

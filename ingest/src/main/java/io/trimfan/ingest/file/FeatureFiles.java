@@ -28,8 +28,12 @@ public final class FeatureFiles {
      */
     public static List<InputFile> listFiles(List<Path> paths) throws IOException {
         List<InputFile> files = new ArrayList<>();
+        int sortedRunIndex = 0;
         for (int index = 0; index < paths.size(); index++) {
             Path path = paths.get(index);
+            if (index > 0 && paths.get(index - 1).compareTo(path) >= 0) {
+                sortedRunIndex++;
+            }
             try (Stream<Path> entries = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
                 List<Path> found = entries.filter(
                                 entry -> !Files.isDirectory(entry) && !isHidden(path.relativize(entry)))
@@ -38,7 +42,7 @@ public final class FeatureFiles {
                     throw invalidArgument("directory %s contains no feature files", path);
                 }
                 for (Path file : PathOrder.sortPaths(found)) {
-                    files.add(new InputFile(file, index));
+                    files.add(new InputFile(file, index, sortedRunIndex));
                 }
             }
         }

@@ -2,10 +2,18 @@ package io.trimfan.ingest.file;
 
 import java.nio.file.Path;
 
-/** A file to read, which was found at or below the path with index {@code argumentIndex} among those that the user gave. */
-public record InputFile(Path path, int argumentIndex) {
-    /** Whether the user's arguments or the files' names say which of the two is newer. */
-    public boolean isOrderedWith(InputFile other) {
-        return argumentIndex != other.argumentIndex || PathOrder.isOrderSignificant(path, other.path);
+/**
+ * A file to read.
+ *
+ * @param argumentIndex the index, among the paths that the user gave, of the one at or below which the file was found
+ * @param sortedRunIndex equal for consecutive arguments in alphabetical order, which one shell wildcard may have produced
+ */
+public record InputFile(Path path, int argumentIndex, int sortedRunIndex) {
+    /** Whether the user's arguments or the files' names say that {@code later}, which is read later, is newer. */
+    public boolean isOrderedBefore(InputFile later) {
+        if (argumentIndex == later.argumentIndex) {
+            return PathOrder.isOrderSignificant(path, later.path);
+        }
+        return sortedRunIndex != later.sortedRunIndex || !PathOrder.isAlphabeticalOrderMisleading(path, later.path);
     }
 }

@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The order in which the files of a directory are read, which decides the row that a repeated ID keeps. Numbers compare
@@ -16,6 +18,7 @@ import java.util.regex.Pattern;
  */
 final class PathOrder {
     private static final Pattern DIGITS = Pattern.compile("\\d+");
+    private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}");
 
     /** The sort key of one file or directory name. {@code number} is a partition's value, or else infinite. */
     private record NameKey(String prefix, double number, String text) {
@@ -43,6 +46,8 @@ final class PathOrder {
         }
     }
 
+    private record NamePair(String first, String second) {}
+
     private PathOrder() {}
 
     /**
@@ -50,16 +55,31 @@ final class PathOrder {
      * is a null partition. Random names, as pandas and Spark give to appended files, also differ in letters.
      */
     static boolean isOrderSignificant(Path first, Path second) {
-        for (int index = 0; index < Math.min(first.getNameCount(), second.getNameCount()); index++) {
-            String firstName = first.getName(index).toString();
-            String secondName = second.getName(index).toString();
-            if (!firstName.equals(secondName)) {
-                return maskNumbers(firstName).equals(maskNumbers(secondName))
-                        || isNullPartition(firstName)
-                        || isNullPartition(secondName);
-            }
+        return findDifferentNames(first, second).stream()
+                .allMatch(names -> maskNumbers(names.first).equals(maskNumbers(names.second))
+                        || isNullPartition(names.first)
+                        || isNullPartition(names.second));
+    }
+
+    /**
+     * Whether a shell wildcard that lists {@code first} before {@code second} may have put the newer file first: their
+     * names are random, or their numbers descend, as in {@code part-10 part-9}.
+     */
+    static boolean isAlphabeticalOrderMisleading(Path first, Path second) {
+        if (isOrderSignificant(first, second)) {
+            return !sortPaths(List.of(first, second)).getFirst().equals(first);
         }
-        return true;
+        return findDifferentNames(first, second).stream()
+                .anyMatch(names -> UUID.matcher(names.first).find()
+                        && UUID.matcher(names.second).find());
+    }
+
+    private static Optional<NamePair> findDifferentNames(Path first, Path second) {
+        return IntStream.range(0, Math.min(first.getNameCount(), second.getNameCount()))
+                .mapToObj(index -> new NamePair(
+                        first.getName(index).toString(), second.getName(index).toString()))
+                .filter(names -> !names.first.equals(names.second))
+                .findFirst();
     }
 
     private static String maskNumbers(String name) {
