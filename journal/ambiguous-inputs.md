@@ -18,6 +18,11 @@ the file can be certain. So a list is accepted without a decision only on positi
 the byte and the character reading, and all of them fall on a change of case or script under the byte reading only. If the text
 decides nothing, the version that saved the file does: 3.4 is accepted, and anything earlier needs verification or confirmation.
 
+That accepted `crêpe`, `paella`, `salad`, `soup` from 3.2 once 3.4 had saved the model again. Dropping the version altogether would
+refuse the lists that the previous release documented as safe, including the fixture `strings/xgb-stable`. So the order is further
+evidence: pandas sorts categories, and a list that is sorted only under the character reading is ambiguous under any version. Still
+undetected without `--verify`: a re-saved list that is sorted under both readings or under neither, and has no change of case or script.
+
 ## Files without an order
 
 Two pandas appends leave files with random names, and name order stored the older value.
@@ -28,3 +33,7 @@ Two pandas appends leave files with random names, and name order stored the olde
 | Refuse such directories | Rejected: most hold each ID once. |
 | Detect conflicts while writing | Rejected: the older value may already be stored when the load stops. |
 | Read twice, and compare digests first | Chosen. Only directories with such names pay for it. Digests go to temporary files, so memory holds 1/128 of them. |
+
+The first version trusted the order of arguments, so `features load rows/*.parquet` still stored the older value, and `day=*` read
+`day=10` before `day=9`. A program cannot see a wildcard, only that its arguments are in alphabetical order. Distrusting every such
+list would refuse `base.csv delta.csv`, so only names with UUIDs and descending numbers are checked.

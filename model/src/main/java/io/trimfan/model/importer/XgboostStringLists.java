@@ -2,8 +2,11 @@ package io.trimfan.model.importer;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import com.google.common.collect.Comparators;
 import java.lang.Character.UnicodeScript;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -48,7 +51,31 @@ final class XgboostStringLists {
         }
         // The text outranks the version, because saving a model again with a later version does not repair it.
         boolean isTextDecisive = disputedCount >= MIN_EVIDENT_OFFSET_COUNT && fitsBytes != fitsCharacters;
-        return isTextDecisive ? fitsBytes : Arrays.compare(version, FIRST_VERSION_WITH_BYTE_OFFSETS) >= 0;
+        if (isTextDecisive) {
+            return fitsBytes;
+        }
+        // pandas sorts categories, unless the user gives them an order.
+        if (!isSorted(categories) && isSorted(splitAtCharacterOffsets(categories, codePoints))) {
+            return false;
+        }
+        return Arrays.compare(version, FIRST_VERSION_WITH_BYTE_OFFSETS) >= 0;
+    }
+
+    private static boolean isSorted(List<String> categories) {
+        return Comparators.isInOrder(
+                categories, Comparator.comparing(text -> text.codePoints().toArray(), Arrays::compare));
+    }
+
+    /** Returns the list that was trained on if the offsets count characters, without the end that the file has lost. */
+    private static List<String> splitAtCharacterOffsets(List<String> categories, int[] codePoints) {
+        List<String> result = new ArrayList<>();
+        int offset = 0;
+        for (int index = 0; index < categories.size() && offset < codePoints.length; index++) {
+            int length = Math.min(Utf8.encodedLength(categories.get(index)), codePoints.length - offset);
+            result.add(new String(codePoints, offset, length));
+            offset += length;
+        }
+        return result;
     }
 
     /** Whether the letter at {@code index} follows one of another script, or is a capital after a small letter. */

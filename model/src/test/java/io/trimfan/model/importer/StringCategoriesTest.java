@@ -60,7 +60,8 @@ class StringCategoriesTest {
         "2, Berlin Bonn Hamburg München, --intact-categories",
         "2, München Berlin Bonn Hamburg, --intact-categories",
         "2, crêpe paella salad soup, --intact-categories",
-        "4, München Berlin Bonn Hamburg, --intact-categories"
+        "4, München Berlin Bonn Hamburg, --intact-categories",
+        "4, crêpe paella salad soup, --intact-categories"
     })
     void refusesListWhoseOffsetsCountCharacters(int minorVersion, String words, String expectedMessage)
             throws IOException {
