@@ -23,7 +23,7 @@ final class CheckRun {
     private static final Duration HEALTHY_TIME = Duration.ofMillis(4500);
 
     /** A healthy replica may lack a change for this long. */
-    private static final Duration AUDIT_DELAY = Duration.ofSeconds(2);
+    static final Duration AUDIT_DELAY = Duration.ofSeconds(2);
 
     private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(30);
     private static final int AUDIT_BATCH_SIZE = 250;
@@ -47,6 +47,7 @@ final class CheckRun {
 
     void setUpData() {
         cluster.runCommand("catalog apply", cluster.writeJsonFile("catalog.json", Group.createCatalog()));
+        workload.waitForCatalog();
         workload.backfillRows();
         runForEach(
                 List.of(Group.values()),
@@ -68,6 +69,11 @@ final class CheckRun {
             sleepFor(AUDIT_DELAY);
             auditRows(startNanos);
         });
+    }
+
+    /** Runs {@code action} under load, and checks the responses. There is no audit, since the store may be unhealthy. */
+    void runInterval(String name, Runnable action) {
+        runPhase(name, () -> workload.runUnderLoad(action));
     }
 
     /** Audits every entity of the run, after {@code preparation}. */
@@ -100,6 +106,7 @@ final class CheckRun {
         System.out.println(name);
         long startNanos = System.nanoTime();
         runOrReportFailure(action);
+        eventCheck.reportExpiredReads();
         HistoryReport report = new HistoryReport(history, startNanos);
         report.printFigures();
         pendingViolations.addAll(report.findViolations());

@@ -35,7 +35,7 @@ final class HistoryReport {
 
     void printFigures() {
         history.faults().stream()
-                .filter(fault -> fault.startNanos() >= startNanos)
+                .filter(fault -> fault.endNanos() >= startNanos)
                 .forEach(fault -> System.out.println("  " + availabilityCheck.describeFault(fault)));
         availabilityCheck.findStallsOver(SECONDS.toNanos(2)).forEach(stall -> System.out.println("  " + stall));
         System.out.printf(

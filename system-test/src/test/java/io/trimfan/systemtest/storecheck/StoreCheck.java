@@ -2,9 +2,7 @@ package io.trimfan.systemtest.storecheck;
 
 import static io.trimfan.systemtest.blackbox.Threads.sleepFor;
 
-import io.trimfan.systemtest.blackbox.JsonText;
 import io.trimfan.systemtest.storecheck.NodeProcess.Installation;
-import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,41 +24,6 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class StoreCheck implements Callable<Integer> {
     private static final int FAULTS_PER_SCHEDULE = 2;
-
-    /** A running cluster, whose faults the caller injects. */
-    static final class ExternalCluster {
-        @Option(
-                names = "--cluster",
-                required = true,
-                paramLabel = "FILE",
-                description = "Its cluster file. It needs leaves of the partitions check0 to check3.")
-        Path clusterFile;
-
-        @Option(
-                names = "--credentials",
-                required = true,
-                paramLabel = "FILE",
-                description = "Its score and write tokens.")
-        Path credentialsFile;
-
-        @Option(
-                names = "--roots",
-                required = true,
-                arity = "3",
-                paramLabel = "ADDRESS",
-                description = "Two roots for the load, and a new one for the audit.")
-        List<String> rootAddresses;
-
-        @Option(
-                names = "--seconds",
-                required = true,
-                paramLabel = "N",
-                description = "The time by which the store is healthy again.")
-        int seconds;
-
-        @Option(names = "--multiple-faults", description = "Several nodes will fail at once, so calls may fail.")
-        boolean hasMultipleFaults;
-    }
 
     @Option(names = "--seed", description = "The seed of the first schedule. Each later one has the next number.")
     private long seed = 1;
@@ -85,12 +48,15 @@ public final class StoreCheck implements Callable<Integer> {
     @Option(names = "--trimfan", paramLabel = "FILE", description = "The executable to check.")
     private Path executable = Path.of("bin/trimfan");
 
+    @Option(names = "--output", paramLabel = "DIRECTORY", description = "Receives a directory with logs and histories.")
+    private Path outputDirectory = Path.of("target");
+
     @SuppressWarnings("UnusedVariable") // Only picocli reads it.
     @Option(names = "--help", usageHelp = true, description = "Print this help.")
     private boolean isHelpRequested;
 
     @ArgGroup(exclusive = false, heading = "To check a running test cluster while you inject the faults:%n")
-    private ExternalCluster external;
+    private ExternalCheck external;
 
     private StoreCheck() {}
 
@@ -107,10 +73,15 @@ public final class StoreCheck implements Callable<Integer> {
                     "error: --shards is %d and --schedules is %d, expected at least 1%n", shardCount, scheduleCount);
             return CommandLine.ExitCode.USAGE;
         }
-        Path directory = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "store-check-" + seed + "-");
+        Path directory = Files.createTempDirectory(
+                Files.createDirectories(outputDirectory.toAbsolutePath()), "store-check-" + seed + "-");
         System.out.println("The output directory is " + directory);
         StoreHistory history = new StoreHistory(shardCount);
-        return external == null ? checkIsolatedCluster(directory, history) : checkExternalCluster(directory, history);
+        if (external != null) {
+            return external.runCheck(
+                    new CheckRun(external.createAccess(executable, directory), history, deadlineMillis, seed), history);
+        }
+        return checkIsolatedCluster(directory, history);
     }
 
     private int checkIsolatedCluster(Path directory, StoreHistory history) {
@@ -146,23 +117,5 @@ public final class StoreCheck implements Callable<Integer> {
             kind.injectFault(
                     new FaultContext(kind, cluster, history, statusCheck, random.split(), random.nextInt(shardCount)));
         }
-    }
-
-    private int checkExternalCluster(Path directory, StoreHistory history) {
-        ClusterAccess cluster = new ClusterAccess(
-                executable,
-                external.clusterFile,
-                directory,
-                JsonText.readFile(external.credentialsFile),
-                external.rootAddresses);
-        CheckRun run = new CheckRun(cluster, history, deadlineMillis, seed);
-        run.setUpData();
-        Severity severity = external.hasMultipleFaults ? Severity.STORE : Severity.SINGLE;
-        run.runSchedule(
-                "external-faults",
-                () -> history.recordFault(
-                        "external faults", severity, 0, () -> sleepFor(Duration.ofSeconds(external.seconds))));
-        run.runFullAudit("audit", () -> {});
-        return run.printResult();
     }
 }

@@ -1,6 +1,7 @@
 package io.trimfan.systemtest.storecheck;
 
 import static io.trimfan.systemtest.blackbox.Threads.sleepFor;
+import static io.trimfan.systemtest.blackbox.Threads.waitUntil;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
@@ -33,6 +34,7 @@ final class Workload {
     private static final int COLD_CANDIDATE_COUNT = 4;
     private static final int WRITER_COUNT = 3;
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
 
     /** The second change of an archive entity follows the first by this many entities, or about 10 s. */
@@ -58,6 +60,22 @@ final class Workload {
                 .values());
         for (int index = 0; index < recentlyChangedIds.length(); index++) {
             recentlyChangedIds.set(index, EntityRange.HOT.firstId());
+        }
+    }
+
+    /** Waits until the roots accept writes of the check's groups, since they read the catalog asynchronously. */
+    void waitForCatalog() {
+        for (String root : ROOTS) {
+            if (!waitUntil(
+                    () -> client.writeRows(root, List.of(Group.CONTENT), probeIds)
+                            .isSuccessful(),
+                    CATALOG_TIMEOUT)) {
+                throw new IllegalStateException("%s accepted no write within %d s: %s"
+                        .formatted(
+                                root,
+                                CATALOG_TIMEOUT.toSeconds(),
+                                client.writeRows(root, List.of(Group.CONTENT), probeIds)));
+            }
         }
     }
 
