@@ -76,5 +76,10 @@ in one process, a million new rows went in at 84,000 to 87,000 per second, and r
 
 - A node with a full disk first reported its log as lost, so that the others could elect a leader. But its log is intact, and the
   report lowered their floors: an old disk beside a lagging node could then lose writes. It now counts as down.
+- A replica that failed to open twice still reported its log as lost, even for a wrong permission. A test lost an acknowledged write that
+  way. Reporting it only for checksum errors was considered, but a damaged log is truncated and opens, so whenever opening fails the log
+  itself is intact. Such a node now counts as down. The cost is that an operator must act if it coincides with another voter's restart.
+- Disks of one size fill together, which ended the leadership and, 30 s later, the reads. Serving reads without a leader would break the
+  bound on staleness, so a shard now refuses writes while a majority is nearly full.
 - Peer frames had no checksum. Ratis computes its own only when it writes the log, so a bit flipped in transit would have stayed.
 - Each killed node left a copy of RocksDB's library in the temporary directory. It is now deleted as soon as it is loaded.

@@ -28,6 +28,8 @@ final class DataDirectory implements AutoCloseable {
     /** The version of the directory's layout, and of the keys and values in its database. */
     private static final int FORMAT_VERSION = 1;
 
+    private static final long MAX_RESERVED_BYTES = 1L << 30;
+
     /** The content of {@code identity.json}. The checksum tells a damaged file from another node's or release's. */
     private record Envelope(String checksum, JsonNode identity) {
         static Envelope of(JsonNode identity) {
@@ -172,6 +174,11 @@ final class DataDirectory implements AutoCloseable {
 
     long getFreeBytes() {
         return options.dataDirectory().toFile().getUsableSpace();
+    }
+
+    /** Returns the free space that writes must leave for the log's empty entries, compactions and snapshots. */
+    long getReservedBytes() {
+        return Math.min(MAX_RESERVED_BYTES, options.dataDirectory().toFile().getTotalSpace() / 4);
     }
 
     /** Deletes the log and the snapshots atomically, by moving them among the temporary files first. */

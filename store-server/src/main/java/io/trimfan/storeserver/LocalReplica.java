@@ -89,6 +89,10 @@ final class LocalReplica implements ShardReplica {
     @Override
     public CompletableFuture<Commit> submitBatch(byte[] encodedBatch) {
         try {
+            String spaceShortage = supervisor.getMonitor().findSpaceShortage();
+            if (spaceShortage != null) {
+                throw new TrimfanException(Code.UNAVAILABLE, "%s", spaceShortage);
+            }
             return getReplica().getForwarder().submitBatch(encodedBatch);
         } catch (TrimfanException e) {
             return CompletableFuture.failedFuture(e);

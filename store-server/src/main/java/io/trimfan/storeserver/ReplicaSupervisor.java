@@ -6,7 +6,6 @@ import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.storeserver.peer.PeerClient;
-import io.trimfan.storeserver.raft.LogState;
 import io.trimfan.storeserver.raft.PeerMonitor;
 import io.trimfan.storeserver.raft.PeerState;
 import io.trimfan.storeserver.raft.RaftReplica;
@@ -55,7 +54,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private volatile @Nullable String failure;
 
     private volatile boolean overridden;
-    private volatile int failureCount;
+    private int failureCount;
     private long lastTransitionNanos;
 
     ReplicaSupervisor(
@@ -174,21 +173,21 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     PeerState getPeerState() {
         RaftReplica current = replica;
-        // The other voters need a response to elect the leader from which a lost replica is copied. A full disk
-        // has lost nothing, so that node counts as down.
-        LogState lostLog =
-                failure != null && failureCount >= FAILURES_BEFORE_DISCARD && !isDiskFull() ? LogState.LOST : null;
+        // A replica that fails to open may hold the only copy of a write. Reporting its log as empty would lower the
+        // other
+        // voters' floors, so it reports none, and counts as down.
         return new PeerState(
                 getStatus(),
                 directory.getDiskId(),
                 directory.getFounderDiskIds(),
-                current != null ? current.findLogState() : lostLog);
+                current == null ? null : current.findLogState(),
+                freeBytes.getAsLong() < directory.getReservedBytes());
     }
 
     NodeStatus getStatus() {
         RaftReplica current = replica;
         if (current != null) {
-            return current.getStatus(monitor.getMembersOfOtherShards());
+            return current.getStatus(monitor.getMembersOfOtherShards(), monitor.findSpaceShortage());
         }
         NodeIdentity identity = directory.findIdentity();
         String detail = Objects.requireNonNullElse(

@@ -134,8 +134,9 @@ public final class StoreAdministration {
     /** Makes the listener {@code newId} a voter of its shard in place of {@code oldId}. Safe to repeat. */
     public void replaceVoter(int oldId, int newId) {
         NodeReport leader = findShard(newId).nodes.stream()
-                .filter(node -> node.status != null && node.status.role() == RaftRole.LEADER && node.status.writable())
-                .findAny()
+                .filter(node -> node.status != null && node.status.role() == RaftRole.LEADER)
+                .max(Comparator.comparingLong(
+                        node -> Objects.requireNonNull(node.status).term()))
                 .orElseThrow(() -> new TrimfanException(Code.UNAVAILABLE, "the shard of node %d has no leader", newId));
         callNode(
                 leader,

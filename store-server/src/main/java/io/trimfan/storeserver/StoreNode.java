@@ -1,5 +1,6 @@
 package io.trimfan.storeserver;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node of the replicated feature store: a replica of one shard, and its three ports. */
@@ -31,6 +33,11 @@ public final class StoreNode implements AutoCloseable {
 
     /** Returns once the ports are open. The node joins its store and becomes ready in the background. */
     public StoreNode(StoreNodeOptions options) throws IOException {
+        this(options, DataDirectory::getFreeBytes);
+    }
+
+    @VisibleForTesting
+    StoreNode(StoreNodeOptions options, ToLongFunction<DataDirectory> freeBytes) throws IOException {
         try {
             StoreMember self = options.self();
             PrometheusMeterRegistry registry = Metrics.createRegistry();
@@ -40,7 +47,8 @@ public final class StoreNode implements AutoCloseable {
             resources.register(directory::close);
             PeerClient peers = new PeerClient(options.credentials(), Role.NODE);
             resources.register(peers::close);
-            supervisor = new ReplicaSupervisor(options, directory, directory::getFreeBytes, peers, events);
+            supervisor =
+                    new ReplicaSupervisor(options, directory, () -> freeBytes.applyAsLong(directory), peers, events);
             replica = new LocalReplica(directory, supervisor, events);
             resources.register(
                     new PeerServer(options.host(), self.peerPort(), options.credentials(), new PeerHandler())::close);

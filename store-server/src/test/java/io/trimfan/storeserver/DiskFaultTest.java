@@ -72,6 +72,44 @@ final class DiskFaultTest {
     }
 
     @Test
+    void theGuardWaitsForAReplicaThatFailsToOpen() throws IOException {
+        startOldDiskBesideLaggingNode();
+        // A directory in place of Ratis's lock file fails every opening, as a wrong permission does for any user but
+        // root.
+        Path lock = listFiles(1, "current").getFirst().resolveSibling("in_use.lock");
+        Files.deleteIfExists(lock);
+        Files.createDirectory(lock);
+        store.startNodes(1);
+        await().atMost(TestStore.TIMEOUT).until(() -> store.fetchMetric(1, "replica_restarts_total") >= 5);
+
+        assertThat(store.getStatus(3).detail()).isEqualTo("the vote guard is waiting for nodes [1]");
+
+        Files.delete(lock);
+        assertThat(readRevisions(store.getReplica(2), ROW_COUNT)).containsExactly(2L);
+    }
+
+    @Test
+    void aMajorityThatIsLowOnSpaceRefusesWritesAndServesReads() throws IOException {
+        long lowFreeBytes = 40 << 20;
+        store.setFreeBytes(1, lowFreeBytes);
+        store.startAll();
+        writeRows(store.getReplica(1), ROW_COUNT, 1);
+
+        store.setFreeBytes(2, lowFreeBytes);
+        store.awaitStatus(3, status -> !status.writable() && status.detail().contains("[1, 2] are almost full"));
+
+        assertThat(store.getReplica(3).submitBatch(new byte[0]))
+                .failsWithin(TestStore.TIMEOUT)
+                .withThrowableThat()
+                .withMessageContaining("almost full");
+        assertThat(readRevisions(store.getReplica(3), ROW_COUNT)).containsExactly(1L);
+
+        store.setFreeBytes(2, Long.MAX_VALUE);
+        writeRows(store.getReplica(3), ROW_COUNT, 2);
+        assertThat(readRevisions(store.getReplica(1), ROW_COUNT)).containsExactly(2L);
+    }
+
+    @Test
     void theSameFaultsLoseTheWriteWithoutTheGuard() throws IOException {
         store.disableVoteGuard();
         startOldDiskBesideLaggingNode();

@@ -41,6 +41,7 @@ public final class TestStore implements AutoCloseable {
     private final List<StoreMember> founders;
     private final Map<Integer, StoreMember> members = new HashMap<>();
     private final Map<Integer, StoreNode> nodes = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> freeBytesByNodeId = new ConcurrentHashMap<>();
     private Credentials credentials = Credentials.NONE;
     private long snapshotBytes = 256 << 20;
     private boolean voteGuard = true;
@@ -75,6 +76,10 @@ public final class TestStore implements AutoCloseable {
         snapshotBytes = 0;
     }
 
+    void setFreeBytes(int nodeId, long freeBytes) {
+        freeBytesByNodeId.put(nodeId, freeBytes);
+    }
+
     void disableVoteGuard() {
         voteGuard = false;
     }
@@ -95,7 +100,9 @@ public final class TestStore implements AutoCloseable {
     /** An ID above the founders' is a listener of shard 0. */
     public void startNodes(int... nodeIds) throws IOException {
         for (int nodeId : nodeIds) {
-            nodes.put(nodeId, new StoreNode(getOptions(nodeId)));
+            nodes.put(
+                    nodeId,
+                    new StoreNode(getOptions(nodeId), _ -> freeBytesByNodeId.getOrDefault(nodeId, Long.MAX_VALUE)));
         }
     }
 

@@ -19,9 +19,6 @@ public record LogState(
         boolean termTrusted,
         @Nullable Long leaderCommitIndex,
         List<Set<Integer>> voterSets) {
-    /** The state of a node that cannot use its disk. */
-    public static final LogState LOST = new LogState(0, LogPosition.NONE, false, null, List.of());
-
     Set<Integer> collectVoterIds() {
         return voterSets.stream().flatMap(Set::stream).collect(Collectors.toCollection(TreeSet::new));
     }

@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +51,7 @@ public final class PeerMonitor {
     private final Map<Integer, NodeStatus> newestStatuses = new ConcurrentHashMap<>();
 
     private final Map<Integer, Long> healthyNanosByNodeId = new ConcurrentHashMap<>();
+    private final Map<Integer, Boolean> lowOnSpaceByNodeId = new ConcurrentHashMap<>();
     private final AtomicInteger roundCount = new AtomicInteger();
     private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
     private volatile long leaderConfirmedNanos = System.nanoTime();
@@ -71,6 +73,7 @@ public final class PeerMonitor {
         Consumer<PeerState> recorder = state -> {
             NodeStatus status = state.status();
             recordStatus(status, startNanos);
+            lowOnSpaceByNodeId.put(status.nodeId(), state.lowOnSpace());
             if (status.shard() == identity.shard() && state.log() != null) {
                 statuses.put(status.nodeId(), status);
                 states.put(status.nodeId(), state.log());
@@ -172,6 +175,22 @@ public final class PeerMonitor {
     public boolean isHealthy(StoreMember voter) {
         Long healthyNanos = healthyNanosByNodeId.get(voter.id());
         return healthyNanos != null && System.nanoTime() - healthyNanos < MAX_HEALTHY_AGE.toNanos();
+    }
+
+    /**
+     * Returns why this shard refuses writes, or null. Full disks on a majority would end its reads too, which need a leader.
+     * A single voter with a full disk is only a failed node.
+     */
+    public @Nullable String findSpaceShortage() {
+        List<StoreMember> voters =
+                listMembers(options.self().shard()).filter(StoreMember::voter).toList();
+        List<Integer> nodeIds = voters.stream()
+                .map(StoreMember::id)
+                .filter(nodeId -> lowOnSpaceByNodeId.getOrDefault(nodeId, false))
+                .toList();
+        return nodeIds.size() > voters.size() / 2
+                ? "the disks of nodes %s are almost full, so the shard refuses writes".formatted(nodeIds)
+                : null;
     }
 
     public boolean hasConfirmedLeaderSince(long nanos) {

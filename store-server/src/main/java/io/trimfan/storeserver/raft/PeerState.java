@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param diskId the random ID that the node's data directory got when it was empty
  * @param founderDiskIds the disk IDs from which the store's ID derives, or empty if the node has joined no store
- * @param log null while the node is loading its log
+ * @param log null unless the node has opened its log
+ * @param lowOnSpace whether less than the reserve of the node's disk is free
  */
 public record PeerState(
         NodeStatus status,
         UUID diskId,
         List<UUID> founderDiskIds,
-        @Nullable LogState log) {}
+        @Nullable LogState log,
+        boolean lowOnSpace) {}

@@ -176,7 +176,7 @@ public final class RaftReplica implements AutoCloseable {
         return new LogState(term, lastEntry, guard.allowsLeader(term), commitIndex, membership.listVoterSets());
     }
 
-    public NodeStatus getStatus(List<StoreMember> membersOfOtherShards) {
+    public NodeStatus getStatus(List<StoreMember> membersOfOtherShards, @Nullable String spaceShortage) {
         DivisionInfo info = division.getInfo();
         Proof proof = proofs.findProof();
         Long proofAgeMs = proof == null ? null : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - proof.nanos());
@@ -192,6 +192,8 @@ public final class RaftReplica implements AutoCloseable {
             detail = "the vote guard is waiting for nodes " + guard.getMissingVoterIds();
         } else if (!writable) {
             detail = leader == null ? "no leader is known" : "not up to date with a leader that a majority confirms";
+        } else if (spaceShortage != null) {
+            detail = spaceShortage;
         }
         return new NodeStatus(
                 identity.storeId(),
@@ -200,7 +202,7 @@ public final class RaftReplica implements AutoCloseable {
                 identity.shardCount(),
                 RaftRole.valueOf(info.getCurrentRole().name()),
                 readable,
-                writable,
+                writable && spaceShortage == null,
                 voting,
                 leader == null ? null : ShardPeers.toNodeId(leader),
                 info.getCurrentTerm(),

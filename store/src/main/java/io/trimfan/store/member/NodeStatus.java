@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storeId null until the node has joined a store
  * @param readable whether the node serves rows, which requires a proof under 30 s old
- * @param writable whether, in the last 3 s, the node has reached its leader and applied a new log entry
+ * @param writable whether, in the last 3 s, the node has reached its leader and applied a new log entry, and
+ *     its shard has disk space for writes
  * @param voting whether the node is a voter and its vote guard lets it vote
  * @param proofAgeMs how long ago the node last had every committed change, or null if it has no proof
  * @param detail why the node is not readable, writable or voting; otherwise empty
