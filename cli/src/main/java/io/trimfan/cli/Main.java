@@ -12,6 +12,7 @@ import io.trimfan.cli.node.RootCommand;
 import io.trimfan.cli.registry.AdminCommand;
 import io.trimfan.cli.registry.RegistryCommand;
 import io.trimfan.cli.rollout.RolloutCommand;
+import io.trimfan.cli.score.ScoreCommand;
 import io.trimfan.cli.store.StoreCommand;
 import io.trimfan.cli.topology.PartitionCommand;
 import io.trimfan.cli.topology.StatusCommand;
@@ -40,6 +41,7 @@ public final class Main {
         // Models and rollouts
         ModelCommand.class,
         RolloutCommand.class,
+        ScoreCommand.class,
         PartitionCommand.class,
         StatusCommand.class,
         AdminCommand.class,

@@ -50,6 +50,11 @@ public final class ScoringClient implements AutoCloseable {
     private static final Duration DEFAULT_DEADLINE = Duration.ofMillis(120);
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+    // Worst first. It counts no scores, because a ranked response may omit them.
+    private static final Comparator<ScoreResponse> RANKING_QUALITY = Comparator.comparingInt(
+                    ScoreResponse::getUnrankedIndexesCount)
+            .thenComparingInt(ScoreResponse::getMissingModelsCount)
+            .reversed();
 
     private final ScheduledExecutorService scheduler;
     private final boolean ownsScheduler;
@@ -100,7 +105,7 @@ public final class ScoringClient implements AutoCloseable {
                 deadline,
                 deadline,
                 ScoringClient::isDegraded,
-                Comparator.comparingLong(ScoringClient::countScores)));
+                request.hasRanking() ? RANKING_QUALITY : Comparator.comparingLong(ScoringClient::countScores)));
         CompletableFuture<ScoreResponse> response = reply.thenApply(Reply::response);
         var _ = response.whenComplete((_, _) -> reply.cancel(false));
         return response;

@@ -44,6 +44,7 @@ final class FakeRoot implements AutoCloseable {
     volatile boolean stallsNextRequest;
     volatile boolean degraded;
     volatile int scoreCount;
+    volatile int unrankedCount;
     volatile Status status = Status.OK;
     final Metadata trailers = new Metadata();
     volatile Metadata lastHeaders = new Metadata();
@@ -134,6 +135,7 @@ final class FakeRoot implements AutoCloseable {
                 ScoreResponse.Builder response =
                         ScoreResponse.newBuilder().setRequestId(name).setComplete(!degraded);
                 response.addResultsBuilder().addAllScores(Collections.nCopies(scoreCount, 1f));
+                response.addAllUnrankedIndexes(Collections.nCopies(unrankedCount, 0));
                 if (degraded) {
                     response.addMissingPartitionsBuilder().setPartition("p0");
                 }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.net.HostAndPort;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.trimfan.api.v1.Ranking;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
 import java.net.InetSocketAddress;
@@ -204,6 +205,20 @@ class ScoringClientTest {
         first.scoreCount = 39;
         for (int count = 0; count < 16; count++) {
             assertThat(client.score(REQUEST).join().getRequestId()).isEqualTo("first");
+        }
+    }
+
+    @Test
+    void degradedResponseThatRanksMostCandidatesIsReturned() {
+        connect(first, second);
+        first.degraded = true;
+        second.degraded = true;
+        first.scoreCount = 39;
+        first.unrankedCount = 1;
+        ScoreRequest request =
+                REQUEST.toBuilder().setRanking(Ranking.getDefaultInstance()).build();
+        for (int count = 0; count < 16; count++) {
+            assertThat(client.score(request).join().getRequestId()).isEqualTo("second");
         }
     }
 

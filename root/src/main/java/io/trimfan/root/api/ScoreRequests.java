@@ -1,6 +1,7 @@
 package io.trimfan.root.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.api.v1.ScoreRequest;
@@ -14,10 +15,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Encodes a query as a client would. It is the inverse of the decoders, for warm-up, tests and benchmarks. */
 public final class ScoreRequests {
+    private static final int TOP_K = 20;
+
     private ScoreRequests() {}
 
     public static ScoreRequest toProtobuf(ScoreQuery query) {
@@ -30,7 +34,15 @@ public final class ScoreRequests {
         query.features()
                 .getColumns()
                 .forEach(column -> request.putFeatures(column.getFeature().name(), toProtobuf(column)));
+        if (!query.requiredModels().isEmpty()) {
+            request.getRankingBuilder().putAllWeights(createWeights(query)).setTopK(TOP_K);
+        }
         return request.build();
+    }
+
+    /** A query keeps only the models of a ranking, so they get equal weights. */
+    private static Map<String, Double> createWeights(ScoreQuery query) {
+        return Maps.toMap(query.requiredModels(), _ -> 1.0);
     }
 
     static FeatureColumn toProtobuf(Column column) {
@@ -67,6 +79,9 @@ public final class ScoreRequests {
             json.writeNumberField("deadline_ms", query.timeout().toMillis());
             json.writeObjectField("partitions", query.partitions());
             json.writeObjectField("models", query.models());
+            if (!query.requiredModels().isEmpty()) {
+                json.writeObjectField("ranking", Map.of("weights", createWeights(query), "top_k", TOP_K));
+            }
             json.writeObjectFieldStart("features");
             for (Column column : query.features().getColumns()) {
                 writeColumn(json, column);

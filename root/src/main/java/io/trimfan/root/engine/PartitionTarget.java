@@ -26,6 +26,29 @@ record PartitionTarget(
 
     /** Returns the partitions that {@code query} asks for, from the topology and never from the live leaves. */
     static List<PartitionTarget> resolveTargets(ScoreQuery query, Topology topology) {
+        List<PartitionTarget> targets = selectTargets(query, topology);
+        for (String model : query.requiredModels()) {
+            List<String> partitions = getPartitions(model, topology);
+            if (targets.stream().noneMatch(target -> partitions.contains(target.partition()))) {
+                throw invalidArgument(
+                        "'ranking' needs model '%s', but the request asks none of its partitions %s",
+                        model, partitions);
+            }
+        }
+        return targets;
+    }
+
+    private static List<String> getPartitions(String model, Topology topology) {
+        List<String> partitions = topology.findPartitions(model);
+        if (partitions.isEmpty()) {
+            throw invalidArgument(
+                    "model '%.100s' is not deployed; the deployed models are %s",
+                    model, new TreeSet<>(topology.modelByPartition().values()));
+        }
+        return partitions;
+    }
+
+    private static List<PartitionTarget> selectTargets(ScoreQuery query, Topology topology) {
         Map<String, PartitionTarget> targets = new LinkedHashMap<>();
         for (String partition : query.partitions()) {
             if (!topology.partitions().contains(partition)) {
@@ -35,14 +58,8 @@ record PartitionTarget(
             targets.put(partition, new PartitionTarget(partition, topology.findModel(partition) != null, null));
         }
         for (String model : query.models()) {
-            List<String> partitions = topology.findPartitions(model);
-            if (partitions.isEmpty()) {
-                throw invalidArgument(
-                        "model '%.100s' is not deployed; the deployed models are %s",
-                        model, new TreeSet<>(topology.modelByPartition().values()));
-            }
-            partitions.forEach(
-                    partition -> targets.putIfAbsent(partition, new PartitionTarget(partition, true, model)));
+            getPartitions(model, topology)
+                    .forEach(partition -> targets.putIfAbsent(partition, new PartitionTarget(partition, true, model)));
         }
         if (!targets.isEmpty()) {
             return List.copyOf(targets.values());

@@ -10,6 +10,7 @@ import java.util.List;
  * @param timeout the time from admission to the deadline
  * @param partitions the partitions to ask, in addition to those of {@code models}
  * @param models the models to ask; if both lists are empty, every partition with a model is asked
+ * @param requiredModels the models that one of the asked partitions must have, or else the query is invalid
  * @param keepsValues whether the result's snapshot must have the values of every row, even if no leaf needs them
  */
 @SuppressWarnings("ArrayRecordComponent") // Boxed IDs would cost an allocation per candidate.
@@ -20,6 +21,7 @@ public record ScoreQuery(
         Duration timeout,
         List<String> partitions,
         List<String> models,
+        List<String> requiredModels,
         boolean keepsValues) {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofMillis(120);
 
@@ -30,6 +32,6 @@ public record ScoreQuery(
             Duration timeout,
             List<String> partitions,
             List<String> models) {
-        this(userId, candidateIds, features, timeout, partitions, models, false);
+        this(userId, candidateIds, features, timeout, partitions, models, List.of(), false);
     }
 }

@@ -72,7 +72,10 @@ final class WarmUpData {
                 inline.build(),
                 Duration.ofSeconds(10),
                 List.of(),
-                List.of());
+                List.of(),
+                // A quarter of the requests are ranked.
+                candidateCount % 4 == 0 ? List.of(RootWarmUp.NAME) : List.of(),
+                false);
     }
 
     private List<Row> generateRows(Scope scope) {

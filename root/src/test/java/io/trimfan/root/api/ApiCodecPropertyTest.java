@@ -22,6 +22,7 @@ import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.api.call.ApiCodec;
 import io.trimfan.root.api.call.FeatureResolver;
+import io.trimfan.root.api.call.ScoreReply;
 import io.trimfan.root.api.grpc.GrpcCodec;
 import io.trimfan.root.api.grpc.ScoreProtobufWriter;
 import io.trimfan.root.api.json.JsonCodec;
@@ -70,8 +71,8 @@ class ApiCodecPropertyTest {
             scores[index] = Float.isFinite(anyFloat) && random.nextBoolean() ? anyFloat : (float) random.nextGaussian();
         }
 
-        ByteBuf frame = ScoreProtobufWriter.writeResponse(result, List.of(), ByteBufAllocator.DEFAULT);
-        ByteBuf json = ScoreJsonWriter.writeResponse(result, List.of(), ByteBufAllocator.DEFAULT);
+        ByteBuf frame = ScoreProtobufWriter.writeResponse(ScoreReply.of(result), ByteBufAllocator.DEFAULT);
+        ByteBuf json = ScoreJsonWriter.writeResponse(ScoreReply.of(result), ByteBufAllocator.DEFAULT);
         assertThat(ScoreResponse.parseFrom(
                                 frame.skipBytes(GrpcCodec.PREFIX_BYTES).nioBuffer())
                         .getResults(0)

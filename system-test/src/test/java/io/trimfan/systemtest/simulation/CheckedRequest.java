@@ -86,6 +86,7 @@ final class CheckedRequest {
                 timeout,
                 List.of(),
                 List.of(),
+                List.of(),
                 keepsValues);
     }
 

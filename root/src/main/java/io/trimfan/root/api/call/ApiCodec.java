@@ -5,9 +5,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.netty.buffer.ByteBufAllocator;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.root.scoring.ScoreResult;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +26,7 @@ public interface ApiCodec {
 
     ScoreArguments decodeScoreRequest(byte[] body, FeatureResolver resolver);
 
-    /** {@code debugInputs} has one JSON object per candidate, or is empty. */
-    HttpData encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator);
+    HttpData encodeScoreResponse(ScoreReply reply, ByteBufAllocator allocator);
 
     EventBatch decodeWriteRequest(byte[] body, Catalog catalog, WriteBatch.Mode mode);
 

@@ -4,6 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.collect.Comparators;
 import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.root.ranking.RankingSpec;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,8 @@ public record ScoreArguments(
         long deadlineMillis,
         List<String> partitions,
         List<String> models,
-        boolean debug) {
+        boolean debug,
+        @Nullable RankingSpec ranking) {
     public static final long DEFAULT_DEADLINE_MILLIS = ScoreQuery.DEFAULT_TIMEOUT.toMillis();
 
     public ScoreArguments {
@@ -43,6 +45,7 @@ public record ScoreArguments(
         if (protocolTimeout != null) {
             timeout = Comparators.min(timeout, protocolTimeout);
         }
-        return new ScoreQuery(userId, candidateIds, features, timeout, partitions, models, debug);
+        List<String> requiredModels = ranking == null ? List.of() : ranking.listRequiredModels();
+        return new ScoreQuery(userId, candidateIds, features, timeout, partitions, models, requiredModels, debug);
     }
 }

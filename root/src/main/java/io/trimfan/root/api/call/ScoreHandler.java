@@ -70,7 +70,7 @@ public final class ScoreHandler {
         ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()));
         inlineFeatures.recordFeatures(arguments.features(), bodyNanos);
         if (arguments.debug()) {
-            return scoreWithInputs(context, codec, query, permit);
+            return scoreWithInputs(context, codec, arguments, query, permit);
         }
 
         // Encoding on the connection's event loop frees the lane, and leaves the bytes in the cache of the core that
@@ -78,7 +78,8 @@ public final class ScoreHandler {
         return service.score(query, permit)
                 .thenApplyAsync(
                         result -> {
-                            HttpData response = codec.encodeScoreResponse(result, List.of(), context.alloc());
+                            HttpData response = codec.encodeScoreResponse(
+                                    ScoreReply.of(arguments, result, List.of()), context.alloc());
                             RequestTiming timing = new RequestTiming(
                                     permit.getAdmissionNanos(),
                                     bodyNanos,
@@ -108,7 +109,7 @@ public final class ScoreHandler {
 
     // The inputs can be hundreds of times larger than the scores, so they are formatted off the event loop.
     private CompletableFuture<HttpData> scoreWithInputs(
-            ServiceRequestContext context, ApiCodec codec, ScoreQuery query, Permit permit) {
+            ServiceRequestContext context, ApiCodec codec, ScoreArguments arguments, ScoreQuery query, Permit permit) {
         if (!debugPermits.tryAcquire()) {
             throw new TrimfanException(
                     Code.RESOURCE_EXHAUSTED,
@@ -118,7 +119,8 @@ public final class ScoreHandler {
         return service.score(query, permit)
                 .thenApplyAsync(
                         result -> codec.encodeScoreResponse(
-                                result, DebugInputs.formatRows(result, service.getCatalog()), context.alloc()),
+                                ScoreReply.of(arguments, result, DebugInputs.formatRows(result, service.getCatalog())),
+                                context.alloc()),
                         context.blockingTaskExecutor())
                 .whenComplete((_, _) -> debugPermits.release());
     }

@@ -31,8 +31,8 @@ import io.trimfan.root.api.call.Compression;
 import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.FeatureResolver;
 import io.trimfan.root.api.call.ScoreArguments;
+import io.trimfan.root.api.call.ScoreReply;
 import io.trimfan.root.api.call.WriteBatch;
-import io.trimfan.root.scoring.ScoreResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -117,8 +117,8 @@ public enum GrpcCodec implements ApiCodec {
     }
 
     @Override
-    public HttpData encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
-        return HttpData.wrap(ScoreProtobufWriter.writeResponse(result, debugInputs, allocator));
+    public HttpData encodeScoreResponse(ScoreReply reply, ByteBufAllocator allocator) {
+        return HttpData.wrap(ScoreProtobufWriter.writeResponse(reply, allocator));
     }
 
     @Override

@@ -15,7 +15,7 @@ import java.util.List;
 /** Reads the fields that scoring requests and writes share, and applies each limit before the elements become objects. */
 final class ProtobufFields {
     // A tag is a field number followed by three bits of wire type.
-    private static final int MAP_KEY = (1 << 3) | WIRETYPE_LENGTH_DELIMITED;
+    static final int MAP_KEY = (1 << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int MAP_VALUE = (2 << 3) | WIRETYPE_LENGTH_DELIMITED;
 
     /** One entry of a {@code features} map. {@code column} is a view of the serialized {@code FeatureColumn}. */

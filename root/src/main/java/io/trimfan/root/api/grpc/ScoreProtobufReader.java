@@ -34,6 +34,7 @@ final class ScoreProtobufReader {
     private static final int MODEL = (ScoreRequest.MODELS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int FEATURE = (ScoreRequest.FEATURES_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int DEBUG = (ScoreRequest.DEBUG_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
+    private static final int RANKING = (ScoreRequest.RANKING_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
 
     private final FeatureResolver resolver;
     private final Map<Feature, ByteBuffer> serializedColumns = new LinkedHashMap<>();
@@ -48,6 +49,7 @@ final class ScoreProtobufReader {
         List<String> partitions = new ArrayList<>();
         List<String> models = new ArrayList<>();
         boolean debug = false;
+        RankingProtobufReader ranking = null;
         ProtobufFields.IdList idList = new ProtobufFields.IdList("candidate_ids");
         CodedInputStream input = ProtobufFields.openMessage(bytes, offset, length);
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
@@ -60,6 +62,10 @@ final class ScoreProtobufReader {
                 case MODEL -> ProtobufFields.readName(input, "models", models);
                 case FEATURE -> addColumn(ProtobufFields.readFeatureEntry(input));
                 case DEBUG -> debug = input.readBool();
+                case RANKING -> {
+                    ranking = ranking == null ? new RankingProtobufReader() : ranking;
+                    ranking.mergeMessage(input);
+                }
                 default -> input.skipField(tag);
             }
         }
@@ -71,7 +77,14 @@ final class ScoreProtobufReader {
         ScoreArguments.checkCandidateCount(candidateIds.length);
         deadlineMillis = deadlineMillis == 0 ? ScoreArguments.DEFAULT_DEADLINE_MILLIS : deadlineMillis;
         return new ScoreArguments(
-                userId, candidateIds, decodeFeatures(candidateIds.length), deadlineMillis, partitions, models, debug);
+                userId,
+                candidateIds,
+                decodeFeatures(candidateIds.length),
+                deadlineMillis,
+                partitions,
+                models,
+                debug,
+                ranking == null ? null : ranking.toSpec());
     }
 
     private void addColumn(ProtobufFields.FeatureEntry entry) {

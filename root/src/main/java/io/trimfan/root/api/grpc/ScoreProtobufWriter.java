@@ -6,14 +6,16 @@ import static io.trimfan.api.v1.ScoreResponse.RESULTS_FIELD_NUMBER;
 
 import com.google.common.base.Strings;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.trimfan.api.v1.RankedCandidate;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.UnscoredCandidate;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.root.api.call.ScoreReply;
+import io.trimfan.root.ranking.Ranking;
 import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreResult;
@@ -31,8 +33,14 @@ public final class ScoreProtobufWriter {
     private ScoreProtobufWriter() {}
 
     /** The caller owns the returned buffer. */
-    public static ByteBuf writeResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
-        byte[] envelope = toEnvelope(result, debugInputs).toByteArray();
+    public static ByteBuf writeResponse(ScoreReply reply, ByteBufAllocator allocator) {
+        ScoreResult result = reply.result();
+        ScoreResponse.Builder response = toEnvelope(reply);
+        if (!reply.includesScores()) {
+            result.results().forEach(partition -> response.addResults(toMessageWithoutScores(partition)));
+            return GrpcCodec.frameMessage(response.build()).byteBuf();
+        }
+        byte[] envelope = response.build().toByteArray();
         List<PartitionResult> partitions = result.results();
         byte[][] headers = new byte[partitions.size()][];
         FetchedRows candidates = result.snapshot().candidates();
@@ -60,20 +68,36 @@ public final class ScoreProtobufWriter {
     }
 
     /** Returns the response without its results and candidate revisions. */
-    private static ScoreResponse toEnvelope(ScoreResult result, List<String> debugInputs) {
+    private static ScoreResponse.Builder toEnvelope(ScoreReply reply) {
+        ScoreResult result = reply.result();
         ScoreResponse.Builder response = ScoreResponse.newBuilder()
                 .setRequestId(result.requestId())
                 .setComplete(result.isComplete())
                 .setUserRevision(result.snapshot().user().getRevision(0))
                 .setUserColdStart(result.isColdStartUser())
-                .addAllDebugInputs(debugInputs);
+                .addAllDebugInputs(reply.debugInputs());
         for (MissingPartition missing : result.missingPartitions()) {
             response.addMissingPartitionsBuilder()
                     .setPartition(missing.partition())
                     .setReason(missing.reason().name());
         }
         result.findColdStartCandidates().stream().forEach(response::addColdStartIndexes);
-        return response.build();
+        if (reply.ranking() != null) {
+            addRanking(response, reply.ranking());
+        }
+        return response;
+    }
+
+    private static void addRanking(ScoreResponse.Builder response, Ranking ranking) {
+        for (Ranking.Candidate candidate : ranking.ranked()) {
+            response.addRanked(RankedCandidate.newBuilder()
+                    .setIndex(candidate.index())
+                    .setCandidateId(candidate.id())
+                    .setScore(candidate.score()));
+        }
+        response.addAllUnrankedIndexes(ranking.unrankedIndexes())
+                .addAllBlendedPartitions(ranking.blendedPartitions())
+                .addAllMissingModels(ranking.missingModels());
     }
 
     private static void writeResult(ByteBuffer output, byte[] header, PartitionResult partition) {
@@ -96,7 +120,7 @@ public final class ScoreProtobufWriter {
         output.put((byte) value);
     }
 
-    private static Message toMessageWithoutScores(PartitionResult partition) {
+    private static io.trimfan.api.v1.PartitionResult toMessageWithoutScores(PartitionResult partition) {
         var message = io.trimfan.api.v1.PartitionResult.newBuilder()
                 .setPartition(partition.partition())
                 .setModel(partition.model())

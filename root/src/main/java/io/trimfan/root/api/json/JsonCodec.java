@@ -21,10 +21,9 @@ import io.trimfan.root.api.call.Compression;
 import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.FeatureResolver;
 import io.trimfan.root.api.call.ScoreArguments;
+import io.trimfan.root.api.call.ScoreReply;
 import io.trimfan.root.api.call.WriteBatch;
-import io.trimfan.root.scoring.ScoreResult;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +66,8 @@ public enum JsonCodec implements ApiCodec {
     }
 
     @Override
-    public HttpData encodeScoreResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
-        return HttpData.wrap(ScoreJsonWriter.writeResponse(result, debugInputs, allocator));
+    public HttpData encodeScoreResponse(ScoreReply reply, ByteBufAllocator allocator) {
+        return HttpData.wrap(ScoreJsonWriter.writeResponse(reply, allocator));
     }
 
     @Override

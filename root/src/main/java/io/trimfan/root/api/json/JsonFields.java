@@ -94,6 +94,11 @@ final class JsonFields {
         return parser.getLongValue();
     }
 
+    static double readDouble(JsonParser parser, String description) throws IOException {
+        checkToken(parser, parser.currentToken().isNumeric(), description, "a number");
+        return parser.getDoubleValue();
+    }
+
     static <T> T requireField(@Nullable T value, String key) {
         if (value == null) {
             throw invalidArgument("the key '%s' is required", key);

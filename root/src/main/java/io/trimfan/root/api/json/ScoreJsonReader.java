@@ -11,6 +11,7 @@ import io.trimfan.core.value.ValueJson;
 import io.trimfan.root.api.call.ApiLimits;
 import io.trimfan.root.api.call.FeatureResolver;
 import io.trimfan.root.api.call.ScoreArguments;
+import io.trimfan.root.ranking.RankingSpec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ final class ScoreJsonReader {
     private List<String> partitions = List.of();
     private List<String> models = List.of();
     private boolean debug;
+    private @Nullable RankingSpec ranking;
 
     ScoreJsonReader(FeatureResolver resolver) {
         this.resolver = resolver;
@@ -38,7 +40,7 @@ final class ScoreJsonReader {
         InlineFeatures.Builder features = new InlineFeatures.Builder(candidateIds.length);
         columns.forEach(features::addColumn);
         return new ScoreArguments(
-                requiredUserId, candidateIds, features.build(), deadlineMillis, partitions, models, debug);
+                requiredUserId, candidateIds, features.build(), deadlineMillis, partitions, models, debug, ranking);
     }
 
     private void readField(String key, JsonParser parser) throws IOException {
@@ -53,9 +55,18 @@ final class ScoreJsonReader {
             case "models" -> models = JsonFields.readNames(parser, key);
             case "features" -> JsonFields.readObject(parser, key, this::readFeature);
             case "debug" -> debug = JsonFields.readBoolean(parser, key);
+            case "ranking" -> ranking = new RankingJsonReader().readSpec(parser);
             default ->
                 throw JsonFields.createUnknownKeyError(
-                        key, "user_id", "candidate_ids", "deadline_ms", "partitions", "models", "features", "debug");
+                        key,
+                        "user_id",
+                        "candidate_ids",
+                        "deadline_ms",
+                        "partitions",
+                        "models",
+                        "features",
+                        "debug",
+                        "ranking");
         }
     }
 

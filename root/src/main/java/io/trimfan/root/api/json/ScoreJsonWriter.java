@@ -7,13 +7,14 @@ import io.netty.buffer.ByteBufOutputStream;
 import io.trimfan.core.Json;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.root.api.call.ScoreReply;
+import io.trimfan.root.ranking.Ranking;
 import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreResult;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.List;
 
 /** Serializes the response of {@code POST /v1/score}. */
 public final class ScoreJsonWriter {
@@ -27,22 +28,23 @@ public final class ScoreJsonWriter {
     private final JsonGenerator json;
     private final byte[] scoreText;
 
-    private ScoreJsonWriter(OutputStream output, JsonGenerator json, int candidateCount) {
+    private ScoreJsonWriter(OutputStream output, JsonGenerator json, int scoreCount) {
         this.output = output;
         this.json = json;
-        scoreText = new byte[candidateCount * (FloatFormatter.MAX_LENGTH + 1)];
+        scoreText = new byte[scoreCount * (FloatFormatter.MAX_LENGTH + 1)];
     }
 
     /** The caller owns the returned buffer. */
-    public static ByteBuf writeResponse(ScoreResult result, List<String> debugInputs, ByteBufAllocator allocator) {
-        int candidateCount = result.snapshot().getCandidateCount();
+    public static ByteBuf writeResponse(ScoreReply reply, ByteBufAllocator allocator) {
+        ScoreResult result = reply.result();
+        int scoreCount = reply.includesScores() ? result.snapshot().getCandidateCount() : 0;
         ByteBuf buffer = allocator.directBuffer(BYTES_PER_OBJECT
-                + candidateCount * BYTES_PER_REVISION
-                + result.results().size() * (BYTES_PER_OBJECT + candidateCount * BYTES_PER_SCORE));
+                + scoreCount * BYTES_PER_REVISION
+                + result.results().size() * (BYTES_PER_OBJECT + scoreCount * BYTES_PER_SCORE));
         OutputStream output = new ByteBufOutputStream(buffer);
         try {
             try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
-                new ScoreJsonWriter(output, json, candidateCount).writeResult(result, debugInputs);
+                new ScoreJsonWriter(output, json, scoreCount).writeReply(reply);
             }
             return buffer.retain();
         } catch (IOException e) {
@@ -52,13 +54,14 @@ public final class ScoreJsonWriter {
         }
     }
 
-    private void writeResult(ScoreResult result, List<String> debugInputs) throws IOException {
+    private void writeReply(ScoreReply reply) throws IOException {
+        ScoreResult result = reply.result();
         json.writeStartObject();
         json.writeStringField("request_id", result.requestId());
         json.writeBooleanField("complete", result.isComplete());
         json.writeArrayFieldStart("results");
         for (PartitionResult partition : result.results()) {
-            writePartition(partition);
+            writePartition(partition, reply.includesScores());
         }
         json.writeEndArray();
         json.writeArrayFieldStart("missing_partitions");
@@ -69,11 +72,18 @@ public final class ScoreJsonWriter {
             json.writeEndObject();
         }
         json.writeEndArray();
-        writeRevisions(result.snapshot());
+        json.writeFieldName("user_revision");
+        writeRevision(result.snapshot().user().getRevision(0));
+        if (reply.includesScores()) {
+            writeCandidateRevisions(result.snapshot());
+        }
         writeColdStart(result);
-        if (!debugInputs.isEmpty()) {
+        if (reply.ranking() != null) {
+            writeRanking(reply.ranking());
+        }
+        if (!reply.debugInputs().isEmpty()) {
             json.writeArrayFieldStart("debug_inputs");
-            for (String row : debugInputs) {
+            for (String row : reply.debugInputs()) {
                 json.writeRawValue(row);
             }
             json.writeEndArray();
@@ -81,16 +91,18 @@ public final class ScoreJsonWriter {
         json.writeEndObject();
     }
 
-    private void writePartition(PartitionResult partition) throws IOException {
+    private void writePartition(PartitionResult partition, boolean includesScores) throws IOException {
         json.writeStartObject();
         json.writeStringField("partition", partition.partition());
         json.writeStringField("model", partition.model());
         json.writeStringField("version", partition.version());
         json.writeStringField("signature_id", partition.signatureId().toString());
         json.writeStringField("leaf_id", partition.leafId());
-        json.writeArrayFieldStart("scores");
-        writeScores(partition.scores());
-        json.writeEndArray();
+        if (includesScores) {
+            json.writeArrayFieldStart("scores");
+            writeScores(partition.scores());
+            json.writeEndArray();
+        }
         json.writeArrayFieldStart("unscored");
         for (Unscored unscored : partition.unscored()) {
             json.writeStartObject();
@@ -116,9 +128,22 @@ public final class ScoreJsonWriter {
         output.write(scoreText, 0, length - 1);
     }
 
-    private void writeRevisions(FeatureSnapshot snapshot) throws IOException {
-        json.writeFieldName("user_revision");
-        writeRevision(snapshot.user().getRevision(0));
+    private void writeRanking(Ranking ranking) throws IOException {
+        json.writeArrayFieldStart("ranked");
+        for (Ranking.Candidate candidate : ranking.ranked()) {
+            json.writeStartObject();
+            json.writeNumberField("index", candidate.index());
+            json.writeStringField("candidate_id", Long.toString(candidate.id()));
+            json.writeNumberField("score", candidate.score());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeObjectField("unranked_indexes", ranking.unrankedIndexes());
+        json.writeObjectField("blended_partitions", ranking.blendedPartitions());
+        json.writeObjectField("missing_models", ranking.missingModels());
+    }
+
+    private void writeCandidateRevisions(FeatureSnapshot snapshot) throws IOException {
         json.writeArrayFieldStart("candidate_revisions");
         for (int index = 0; index < snapshot.getCandidateCount(); index++) {
             writeRevision(snapshot.candidates().getRevision(index));

@@ -105,7 +105,7 @@ class ApiCodecTest {
                 .isTrue();
         assertThat(ScoreRequest.getDescriptor().getFields())
                 .as("fields that ScoreProtobufReader knows")
-                .hasSize(7);
+                .hasSize(8);
     }
 
     @Test
