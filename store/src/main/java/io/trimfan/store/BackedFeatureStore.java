@@ -116,7 +116,23 @@ final class BackedFeatureStore implements FeatureStore {
         long firstRevision = random.nextLong(1, Long.MAX_VALUE - events.size());
         CompletableFuture<Commit> applied = submitChanges(
                 scope, events.size(), index -> events.get(index).toRowChange(scope, firstRevision + index));
-        return new PendingWrite(firstRevision, applied, awaitSync(applied).thenApply(Commit::outcomes));
+        return new PendingWrite(
+                firstRevision,
+                applied,
+                awaitSync(applied).thenCompose(commit -> checkOutcomes(scope, events, commit.outcomes())));
+    }
+
+    private CompletableFuture<List<ChangeOutcome>> checkOutcomes(
+            Scope scope, List<? extends EntityEvent> events, List<ChangeOutcome> outcomes) {
+        int index = outcomes.indexOf(ChangeOutcome.MALFORMED_ENTITY);
+        if (index < 0) {
+            return CompletableFuture.completedFuture(outcomes);
+        }
+        // Reading the row fails with the exact cause, unless that is in the metadata.
+        long id = events.get(index).id();
+        return fetchRows(scope, new long[] {id}).thenApply(_ -> {
+            throw new TrimfanException(Code.DATA_LOSS, "%s id=%d: the stored entity is malformed", scope, id);
+        });
     }
 
     @Override

@@ -12,6 +12,9 @@ public interface StoreScan extends AutoCloseable {
     /** Returns about a megabyte of the next entities, as imports. Returns none at the end. */
     List<EntityChange> readEntities();
 
+    /** After the last entity, returns whether a row has been written, deleted or expired since the scan was opened. */
+    boolean hasStoreChanged();
+
     @Override
     void close();
 }

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
@@ -35,10 +36,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The behavior that every backend must have. */
@@ -89,6 +92,32 @@ public abstract class FeatureStoreContract {
                 .isInstanceOfSatisfying(
                         TrimfanException.class,
                         failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+    }
+
+    /** {@code rowCorrupter} must make the stored row of candidate 7 malformed. */
+    protected void checkMalformedRowFailsAlone(Executable rowCorrupter) throws Throwable {
+        long noTime = EntityEvent.NO_EVENT_TIME;
+        Map<String, Long> ttlSeconds = Map.of("tags", 3L);
+        awaitResult(store.writeRows(
+                CANDIDATE,
+                List.of(
+                        createEvent(7, noTime, ttlSeconds, createGroup("tags", 1)),
+                        createEvent(8, noTime, ttlSeconds, createGroup("tags", 1)))));
+        rowCorrupter.execute();
+
+        List<CompletableFuture<long[]>> writes = LongStream.of(1, 2, 7, 3)
+                .mapToObj(id -> store.writeRows(CANDIDATE, createWrites(id, 1, createGroup("stats", 2))))
+                .collect(Collectors.toCollection(ArrayList::new));
+
+        assertFailure(writes.remove(2), Code.DATA_LOSS, "candidate id=7");
+        assertThat(writes).allSatisfy(write -> assertThat(write).succeedsWithin(Duration.ofSeconds(60)));
+        await().atMost(Duration.ofSeconds(60)).until(() -> fetchRow(8) == null);
+        assertThat(awaitResult(store.fetchRecentRows(EntityKey.listKeys(CANDIDATE, 1, 7, 2))
+                        .getFirst()
+                        .result()))
+                .extracting(read -> read.failure() != null)
+                .containsExactly(false, true, false);
+        assertThat(awaitResult(store.deleteEntities(CANDIDATE, new long[] {7}))).isOne();
     }
 
     public long writeRow(long id, PackedGroup... groups) {
@@ -261,10 +290,26 @@ public abstract class FeatureStoreContract {
             assertThat(List.of(
                             StoreTransfer.copyStores(List.of(sourceUri), uri, Credentials.NONE),
                             StoreTransfer.createBackup(uri, backup, Credentials.NONE),
-                            StoreTransfer.restoreBackup(backup, restoredUri, Credentials.NONE)))
+                            StoreTransfer.restoreBackup(backup, Catalog.EMPTY, restoredUri, Credentials.NONE)))
                     .containsOnly(new EntityCounts(1, 2999, 1));
 
             assertThat(scanEntities(restored)).isEqualTo(scanEntities(source));
+        }
+    }
+
+    @Test
+    void scanReportsAChangeAfterItsLastEntity() {
+        writeRow(1, createGroup("tags", 1));
+        try (StoreScan unchanged = store.openScan()) {
+            assertThat(unchanged.readEntities()).hasSize(1);
+            assertThat(unchanged.readEntities()).isEmpty();
+            assertThat(unchanged.hasStoreChanged()).isFalse();
+        }
+        try (StoreScan changed = store.openScan()) {
+            assertThat(changed.readEntities()).hasSize(1);
+            writeRow(1, createGroup("tags", 2));
+            assertThat(changed.readEntities()).isEmpty();
+            assertThat(changed.hasStoreChanged()).isTrue();
         }
     }
 

@@ -1,11 +1,15 @@
 package io.trimfan.cli.features;
 
 import io.trimfan.cli.option.OutputOption;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.CatalogAdmin;
 import io.trimfan.store.transfer.EntityCounts;
 import io.trimfan.store.transfer.StoreTransfer;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code trimfan features restore}. */
@@ -13,6 +17,9 @@ import picocli.CommandLine.Parameters;
 final class RestoreCommand implements Runnable {
     @Parameters(paramLabel = "DIRECTORY", description = "The directory of the backup.")
     private Path directory;
+
+    @Option(names = "--ignore-catalog", description = "Do not compare the backup's groups with the cluster's catalog.")
+    private boolean ignoreCatalog;
 
     @Mixin
     private StoreSelection store;
@@ -23,7 +30,16 @@ final class RestoreCommand implements Runnable {
     @Override
     public void run() {
         EntityCounts counts = StoreTransfer.restoreBackup(
-                directory, store.getUri(), store.getCluster().loadCredentials());
+                directory, fetchCatalog(), store.getUri(), store.getCluster().loadCredentials());
         output.printResult(counts, () -> output.printLine("Restored and verified %s.", counts));
+    }
+
+    private Catalog fetchCatalog() {
+        if (ignoreCatalog || !store.getCluster().isSelected()) {
+            return Catalog.EMPTY;
+        }
+        try (RegistryClient registry = store.getCluster().connectRegistry()) {
+            return new CatalogAdmin(registry).getCatalog();
+        }
     }
 }

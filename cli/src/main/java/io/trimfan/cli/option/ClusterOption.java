@@ -17,6 +17,10 @@ public final class ClusterOption {
             description = "The cluster's cluster.yaml. Default: the environment variable TRIMFAN_CLUSTER.")
     private @Nullable Path file;
 
+    public boolean isSelected() {
+        return file != null;
+    }
+
     public ClusterFile readClusterFile() {
         if (file == null) {
             throw TrimfanException.invalidArgument(

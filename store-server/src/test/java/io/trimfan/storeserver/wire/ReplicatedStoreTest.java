@@ -3,10 +3,12 @@ package io.trimfan.storeserver.wire;
 import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.Row;
 import io.trimfan.store.EntityKey;
+import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStoreContract;
 import io.trimfan.store.FetchPart;
 import io.trimfan.store.RowRead;
@@ -58,6 +60,26 @@ class ReplicatedStoreTest extends FeatureStoreContract {
         assertThat(parts).hasSize(2);
         assertThat(awaitResult(parts.getFirst().result())).isNotEmpty().allMatch(read -> read.row() != null);
         assertFailure(parts.getLast().result(), Code.UNAVAILABLE, "no replica of feature store shard 1");
+    }
+
+    @Test
+    void writesToADeadShardDoNotQueueAfterATimeoutAndResumeWithIt() throws IOException {
+        List<EntityWrite> writes = createWrites(0, 100, createGroup("tags"));
+        nodes.stopNodes(4, 5, 6);
+        assertFailure(store.writeRows(CANDIDATE, writes), Code.UNAVAILABLE, "shard 1");
+
+        await().atMost(TestStore.TIMEOUT)
+                .until(() -> store.writeRows(CANDIDATE, writes).isCompletedExceptionally());
+        awaitResult(store.writeRows(
+                CANDIDATE,
+                writes.stream()
+                        .filter(write -> new EntityKey(CANDIDATE, write.id()).computeShard(2) == 0)
+                        .toList()));
+
+        nodes.startNodes(4, 5, 6);
+        await().atMost(TestStore.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> awaitResult(store.writeRows(CANDIDATE, writes)));
     }
 
     @Test

@@ -18,7 +18,9 @@ public enum ChangeOutcome {
     /** The entity lacks a group that the update names. */
     NOTHING_TO_UPDATE,
     /** The entity has no row, and the event is older than {@link ChangeRule#RETENTION}. */
-    EVENT_TOO_OLD;
+    EVENT_TOO_OLD,
+    /** The stored entity cannot be decoded. This fails the call that made the change, and no other. */
+    MALFORMED_ENTITY;
 
     private static final List<ChangeOutcome> VALUES = List.of(values());
 
@@ -30,7 +32,7 @@ public enum ChangeOutcome {
     public boolean isSkipped() {
         return switch (this) {
             case APPLIED_TO_ABSENT, APPLIED_TO_EXISTING, APPLIED_IN_PART -> false;
-            case STALE_EVENT, DELETED, NOTHING_TO_UPDATE, EVENT_TOO_OLD -> true;
+            case STALE_EVENT, DELETED, NOTHING_TO_UPDATE, EVENT_TOO_OLD, MALFORMED_ENTITY -> true;
         };
     }
 

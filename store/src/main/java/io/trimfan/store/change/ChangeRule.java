@@ -2,6 +2,7 @@ package io.trimfan.store.change;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a change does to an entity. A pure function, so every replica and every kind of store gets the same result. */
@@ -18,8 +20,17 @@ public final class ChangeRule {
     /** How long a deletion is remembered. An older event creates no row, because it may precede a forgotten deletion. */
     public static final Duration RETENTION = Duration.ofDays(7);
 
+    private static final Duration MALFORMED_SWEEP_DELAY = Duration.ofMinutes(10);
+
     /** The entity after a change. Even a skipped change may alter it. */
-    public record Result(ChangeOutcome outcome, StoredEntity entity) {}
+    public record Result(ChangeOutcome outcome, StoredEntity entity) {
+        /** Returns when to sweep the entity. A malformed one is postponed, so that it does not block the expiry of others. */
+        public long getSweepMillis(long commitMillis) {
+            return outcome == ChangeOutcome.MALFORMED_ENTITY
+                    ? commitMillis + MALFORMED_SWEEP_DELAY.toMillis()
+                    : entity.getExpiryMillis();
+        }
+    }
 
     private final LongFunction<@Nullable GroupLayout> layoutResolver;
 
@@ -27,7 +38,7 @@ public final class ChangeRule {
         this.layoutResolver = layoutResolver;
     }
 
-    /** Throws a {@link TrimfanException} if the entity or the change is malformed or uses an unknown layout. */
+    /** Throws a {@link TrimfanException} if the change is malformed or uses an unknown layout. */
     public Result applyChange(StoredEntity previous, EntityChange change, long commitMillis) {
         StoredEntity content = change.content();
         boolean insertion =
@@ -49,14 +60,18 @@ public final class ChangeRule {
     private Result applyEvent(StoredEntity previous, EntityChange change, long commitMillis) {
         ByteBuffer parameters = ByteBuffer.wrap(change.content().metadata());
         long eventMillis = parameters.hasRemaining() ? parameters.getLong() : EntityChange.NO_EVENT_TIME;
-        EntityMetadata metadata = EntityMetadata.decode(previous.metadata());
+        EntityMetadata metadata = tryDecode(() -> EntityMetadata.decode(previous.metadata()));
         if (change.kind() == EntityChange.Kind.DELETE && eventMillis == EntityChange.NO_EVENT_TIME) {
-            // The row is not decoded, so a malformed one can be deleted.
-            EntityState state = new EntityState(null, metadata, commitMillis);
+            // The row is not decoded, so a malformed entity can be deleted.
+            EntityState state = new EntityState(null, metadata == null ? new EntityMetadata() : metadata, commitMillis);
             var _ = state.applyDeletion(eventMillis);
             return new Result(ChangeOutcome.ofApplied(previous.hasRow()), state.encode());
         }
-        EntityState state = new EntityState(previous.hasRow() ? decodeRow(previous) : null, metadata, commitMillis);
+        Row previousRow = previous.hasRow() ? tryDecode(() -> decodeRow(previous)) : null;
+        if (metadata == null || (previous.hasRow() && previousRow == null)) {
+            return new Result(ChangeOutcome.MALFORMED_ENTITY, previous);
+        }
+        EntityState state = new EntityState(previousRow, metadata, commitMillis);
         ChangeOutcome outcome = switch (change.kind()) {
             case WRITE -> {
                 Row row = decodeRow(change.content());
@@ -78,6 +93,18 @@ public final class ChangeRule {
             case EXPIRE, IMPORT -> ChangeOutcome.ofApplied(previous.hasRow());
         };
         return new Result(outcome, state.encode());
+    }
+
+    /** Returns null for malformed bytes. A layout that cannot be loaded at the moment is still an error. */
+    private static <T> @Nullable T tryDecode(Supplier<T> decoder) {
+        try {
+            return decoder.get();
+        } catch (TrimfanException e) {
+            if (e.getCode() != TrimfanException.Code.DATA_LOSS) {
+                throw e;
+            }
+            return null;
+        }
     }
 
     private Row decodeRow(StoredEntity entity) {

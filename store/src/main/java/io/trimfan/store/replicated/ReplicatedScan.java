@@ -12,14 +12,17 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Scans the shards in turn. Each has a connection of its own, whose closing releases the node's snapshot. */
 final class ReplicatedScan implements StoreScan {
     private final NodeConnector connector;
     private final Deque<NodeConnection> connections = new ArrayDeque<>();
+    private final Map<ShardClient, Long> startIndexes = new HashMap<>();
     private final Set<GroupLayout> layouts = new LinkedHashSet<>();
 
     /** Takes the snapshots of all shards. */
@@ -35,7 +38,7 @@ final class ReplicatedScan implements StoreScan {
 
     private void openShard(ConnectionPool pool, ShardClient shard) {
         // After this read, the pool knows of a replica that has caught up.
-        awaitResult(shard.fetchRows(List.of(), true));
+        startIndexes.put(shard, fetchCommitIndex(shard));
         NodeConnection connection = awaitResult(connector.submitOperation(() -> connector.connect(Collections.min(
                         pool.listReplicas(shard.getShard()), Comparator.comparingLong(NodeConnection::getAgeNanos))
                 .getAddress())));
@@ -74,6 +77,28 @@ final class ReplicatedScan implements StoreScan {
             connection.close("the scan is closed");
             return completedFuture(true);
         });
+    }
+
+    @Override
+    public boolean hasStoreChanged() {
+        return startIndexes.entrySet().stream().anyMatch(entry -> hasShardChanged(entry.getKey(), entry.getValue()));
+    }
+
+    private static boolean hasShardChanged(ShardClient shard, long startIndex) {
+        long endIndex = fetchCommitIndex(shard);
+        for (long index = startIndex; index < endIndex; ) {
+            Reply.Changes changes = awaitResult(shard.submitRead(new Request.ReadChanges(index)));
+            if (changes.truncated() || !changes.keys().isEmpty()) {
+                return true;
+            }
+            index = changes.index();
+        }
+        return false;
+    }
+
+    private static long fetchCommitIndex(ShardClient shard) {
+        return awaitResult(shard.submitRead(new Request.Fetch(0, true, List.of())))
+                .index();
     }
 
     @Override

@@ -28,6 +28,7 @@ final class ReplicatedWriter implements ChangeWriter {
 
     private final NodeConnector connector;
     private final LayoutCache layouts;
+    private final List<ShardWriter> writers = new ArrayList<>();
     private final List<WriteQueue> queues = new ArrayList<>();
 
     ReplicatedWriter(NodeConnector connector, ConnectionPool pool, List<ShardClient> shards, LayoutCache layouts) {
@@ -36,6 +37,7 @@ final class ReplicatedWriter implements ChangeWriter {
         for (ShardClient shard : shards) {
             ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
             Set<GroupLayout> storedLayouts = new HashSet<>();
+            writers.add(writer);
             queues.add(new WriteQueue(changes -> commitChanges(shard, writer, storedLayouts, changes)));
         }
     }
@@ -46,6 +48,7 @@ final class ReplicatedWriter implements ChangeWriter {
                 .boxed()
                 .collect(Collectors.groupingBy(
                         index -> changes.get(index).getKey().computeShard(queues.size())));
+        indexesByShard.keySet().forEach(shard -> writers.get(shard).checkAvailable());
         CompletableFuture<ChangeOutcome[]> outcomes = completedFuture(new ChangeOutcome[changes.size()]);
         for (int shard = 0; shard < queues.size(); shard++) {
             List<Integer> indexes = indexesByShard.getOrDefault(shard, List.of());

@@ -42,6 +42,8 @@ final class ShardWriter {
     private final Scheduler scheduler;
     private long nextSequence;
     private @Nullable NodeConnection failedReplica;
+    private @Nullable TrimfanException lastTimeout;
+    private volatile @Nullable TrimfanException outage;
 
     ShardWriter(int shard, ConnectionPool pool, Scheduler scheduler) {
         this.shard = shard;
@@ -57,7 +59,18 @@ final class ShardWriter {
         Transfer transfer = new Transfer(batches, nextSequence);
         nextSequence += batches.size();
         transfer.startAttempt();
-        return transfer.result;
+        return transfer.result.whenComplete((_, _) -> outage = null);
+    }
+
+    /**
+     * Throws while the shard has not answered since a write timed out, and another write is probing it. Calls that queued
+     * behind that one would exhaust a root's permits for the other shards. Any thread may call this.
+     */
+    void checkAvailable() {
+        TrimfanException cause = outage;
+        if (cause != null) {
+            throw new TrimfanException(Code.UNAVAILABLE, "%s", cause.getMessage());
+        }
     }
 
     /** Prefers the leader, which saves a hop. */
@@ -98,7 +111,8 @@ final class ShardWriter {
 
         void startAttempt() {
             if (scheduler.getNanoTime() - progressNanos >= TIMEOUT_NANOS) {
-                result.completeExceptionally(pool.createTimeoutFailure(shard, "write", lastFailure));
+                lastTimeout = pool.createTimeoutFailure(shard, "write", lastFailure);
+                result.completeExceptionally(lastTimeout);
                 return;
             }
             failedReplica = replica == null ? failedReplica : replica;
@@ -120,6 +134,7 @@ final class ShardWriter {
                 timer = scheduler.schedule(
                         factor * (replica == null ? RETRY_DELAY_NANOS : ATTEMPT_TIMEOUT_NANOS), () -> {
                             windowSize = 1;
+                            outage = lastTimeout;
                             startAttempt();
                         });
             }
@@ -149,6 +164,8 @@ final class ShardWriter {
         }
 
         private void acceptReply(int index, Reply.Committed reply) {
+            lastTimeout = null;
+            outage = null;
             replies.putIfAbsent(index, reply);
             while (replies.containsKey(firstPendingIndex)) {
                 firstPendingIndex++;

@@ -155,7 +155,8 @@ public final class SqliteBackend implements StoreBackend {
                 for (RowChange change : changes) {
                     StoredEntity previous = writeConnection.readEntity(change.getKey());
                     ChangeRule.Result result = rule.applyChange(previous, change.change(), commitMillis);
-                    writeConnection.writeEntity(change.getKey(), previous, result.entity());
+                    writeConnection.writeEntity(
+                            change.getKey(), previous, result.entity(), result.getSweepMillis(commitMillis));
                     outcomes.add(result.outcome());
                 }
             });

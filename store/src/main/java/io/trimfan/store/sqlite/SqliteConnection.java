@@ -166,7 +166,7 @@ final class SqliteConnection implements AutoCloseable {
     }
 
     /** Writes only the parts that differ from {@code previous}, so the change feed reports no skipped event. */
-    void writeEntity(EntityKey key, StoredEntity previous, StoredEntity next) throws SQLException {
+    void writeEntity(EntityKey key, StoredEntity previous, StoredEntity next, long sweepMillis) throws SQLException {
         if (!Arrays.equals(previous.row(), next.row())) {
             if (next.hasRow()) {
                 prepareStatement("REPLACE INTO " + getTable(key.scope()) + " VALUES (?, ?)", key.id(), next.row())
@@ -181,7 +181,7 @@ final class SqliteConnection implements AutoCloseable {
                             "REPLACE INTO " + getMetadataTable(key.scope()) + " VALUES (?, ?, ?)",
                             key.id(),
                             next.metadata(),
-                            next.getExpiryMillis())
+                            sweepMillis)
                     .executeUpdate();
         } else if (previous.metadata().length > 0) {
             deleteRecord(getMetadataTable(key.scope()), key.id());

@@ -19,12 +19,14 @@ final class SqliteScan implements StoreScan {
     private static final int PAGE_BYTES = 1 << 20;
 
     private final Connection connection;
+    private final long dataVersion;
     private final ResultSet entities;
 
     /** Takes ownership of {@code connection}. */
     SqliteScan(Connection connection) throws SQLException {
         this.connection = connection;
         try {
+            dataVersion = readDataVersion();
             entities = connection
                     .createStatement()
                     .executeQuery(createQuery(Scope.USER) + " UNION ALL " + createQuery(Scope.CANDIDATE));
@@ -67,6 +69,24 @@ final class SqliteScan implements StoreScan {
             return page;
         } catch (SQLException e) {
             throw StoreFutures.translateFailure(e);
+        }
+    }
+
+    @Override
+    public boolean hasStoreChanged() {
+        try {
+            entities.close();
+            return readDataVersion() != dataVersion;
+        } catch (SQLException e) {
+            throw StoreFutures.translateFailure(e);
+        }
+    }
+
+    /** The value changes with every commit of another connection. */
+    private long readDataVersion() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery("PRAGMA data_version")) {
+            return result.getLong(1);
         }
     }
 

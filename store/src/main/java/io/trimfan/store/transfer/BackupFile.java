@@ -93,6 +93,11 @@ final class BackupFile implements StoreScan {
     }
 
     @Override
+    public boolean hasStoreChanged() {
+        return false;
+    }
+
+    @Override
     public void close() {
         try {
             input.close();

@@ -67,6 +67,11 @@ final class SourceScan implements StoreScan {
     }
 
     @Override
+    public boolean hasStoreChanged() {
+        return scans.stream().anyMatch(StoreScan::hasStoreChanged);
+    }
+
+    @Override
     public void close() {
         scans.forEach(StoreScan::close);
         stores.forEach(FeatureStore::close);

@@ -7,12 +7,16 @@ import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.RowFormat;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.change.ChangeRule;
 import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.change.StoredEntity;
@@ -21,10 +25,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 
 /** Moves every entity with its revision, event times and expiry, and verifies the result. All methods block. */
@@ -45,11 +52,14 @@ public final class StoreTransfer {
         }
     }
 
-    /** Fills an empty store from a backup. It writes nothing unless the whole backup is intact. */
-    public static EntityCounts restoreBackup(Path directory, String uri, Credentials credentials) {
+    /** Fills an empty store from a backup. It writes nothing unless the whole backup is intact and fits {@code catalog}. */
+    public static EntityCounts restoreBackup(Path directory, Catalog catalog, String uri, Credentials credentials) {
         BackupDirectory backup = new BackupDirectory(directory);
         try {
             backup.verifyBackup();
+            try (StoreScan scan = backup.openScan()) {
+                checkCatalog(scan, catalog);
+            }
             return fillStore(backup::openScan, uri, credentials);
         } catch (IOException | UncheckedIOException e) {
             throw new TrimfanException(Code.DATA_LOSS, e, "cannot read the backup %s: %s", directory, e);
@@ -65,22 +75,57 @@ public final class StoreTransfer {
         try (FeatureStore target = FeatureStore.open(targetUri, credentials)) {
             checkEmpty(target, targetUri);
             long startMillis = System.currentTimeMillis();
+            LongAccumulator firstExpiryMillis = new LongAccumulator(Math::min, StoredEntity.NEVER);
             EntityCounts counts;
             try (StoreScan scan = source.get()) {
-                counts = importEntities(scan, target);
+                counts = importEntities(scan, target, firstExpiryMillis);
             }
             // Both stores keep expiring rows, so they are compared as they will be at a time after both scans.
             long endMillis = System.currentTimeMillis();
             long horizonMillis = endMillis + 4 * (endMillis - startMillis) + HORIZON_MARGIN.toMillis();
-            // The source is read last, so that a change during the target's scan is noticed too.
-            if (computeDigest(target::openScan, horizonMillis) != computeDigest(source, horizonMillis)) {
-                throw new TrimfanException(
-                        Code.FAILED_PRECONDITION,
-                        "%s differs from its source, so the source changed meanwhile or another client wrote to the"
-                                + " target; stop all writers, and repeat this with a new, empty target",
-                        targetUri);
+            long targetDigest = computeDigest(target::openScan, horizonMillis);
+            // The source is read last, so that a change during the target's scan is noticed too. Its own report of
+            // changes
+            // covers that last scan, but cannot tell an expiry from a write.
+            try (StoreScan scan = source.get()) {
+                if (computeDigest(scan, horizonMillis) != targetDigest
+                        || (firstExpiryMillis.get() > horizonMillis && scan.hasStoreChanged())) {
+                    throw new TrimfanException(
+                            Code.FAILED_PRECONDITION,
+                            "%s differs from its source, so the source changed meanwhile or another client wrote to the"
+                                    + " target; stop all writers, and repeat this with a new, empty target",
+                            targetUri);
+                }
             }
             return counts;
+        }
+    }
+
+    /** A model could not read a group that the catalog defines differently. Groups that it lacks can be added later. */
+    private static void checkCatalog(StoreScan scan, Catalog catalog) {
+        // A store keeps the layouts that no row uses any more.
+        Set<Long> usedLayoutIds = new HashSet<>();
+        var _ = EntityCounts.drainScan(
+                scan,
+                page -> page.stream()
+                        .filter(entity -> entity.content().hasRow())
+                        .flatMapToLong(entity -> Arrays.stream(
+                                RowFormat.readLayoutIds(entity.content().row())))
+                        .forEach(usedLayoutIds::add));
+        for (GroupLayout layout : scan.readLayouts()) {
+            FeatureGroup group = layout.getGroup();
+            boolean isDefined = catalog.findGroup(group.scope(), group.name()) != null
+                    || group.features().stream().anyMatch(feature -> catalog.findFeature(feature.name()) != null);
+            if (usedLayoutIds.contains(layout.getId())
+                    && isDefined
+                    && !catalog.getGroups().contains(group)) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "the backup does not fit the cluster's catalog, which defines the features of %s group '%s'"
+                                + " differently; select the backup's own cluster, or pass --ignore-catalog",
+                        group.scope(),
+                        group.name());
+            }
         }
     }
 
@@ -95,7 +140,7 @@ public final class StoreTransfer {
         }
     }
 
-    private static EntityCounts importEntities(StoreScan scan, FeatureStore target) {
+    private static EntityCounts importEntities(StoreScan scan, FeatureStore target, LongAccumulator firstExpiryMillis) {
         List<GroupLayout> layouts = scan.readLayouts();
         Queue<CompletableFuture<?>> pendingImports = new ArrayDeque<>();
         EntityCounts counts = EntityCounts.drainScan(scan, page -> {
@@ -103,6 +148,7 @@ public final class StoreTransfer {
                 awaitResult(pendingImports.remove());
             }
             pendingImports.add(target.importEntities(layouts, page));
+            page.forEach(entity -> firstExpiryMillis.accumulate(entity.content().getExpiryMillis()));
         });
         pendingImports.forEach(StoreFutures::awaitResult);
         return counts;
@@ -129,9 +175,12 @@ public final class StoreTransfer {
 
     private static long hashEntity(EntityChange entity, ChangeRule rule, long timeMillis) {
         try {
-            StoredEntity remainder = rule.applyChange(
-                            entity.content(), EntityChange.ofExpiry(entity.scope(), entity.id()), timeMillis)
-                    .entity();
+            ChangeRule.Result result =
+                    rule.applyChange(entity.content(), EntityChange.ofExpiry(entity.scope(), entity.id()), timeMillis);
+            if (result.outcome() == ChangeOutcome.MALFORMED_ENTITY) {
+                throw new TrimfanException(Code.DATA_LOSS, "its row is malformed; delete the entity");
+            }
+            StoredEntity remainder = result.entity();
             return remainder.isAbsent()
                     ? 0
                     : Hashing.murmur3_128()

@@ -90,13 +90,14 @@ final class OptimisticWrite {
         for (int position = 0; position < keys.size(); position++) {
             StoredEntity previous = entities.get(position);
             StoredEntity next = previous;
+            long expiryMillis = StoredEntity.NEVER;
             for (int index : requireNonNull(pendingIndexesByKey.get(keys.get(position)))) {
                 ChangeRule.Result result =
                         rule.applyChange(next, changes.get(index).change(), commitMillis);
                 outcomes[index] = result.outcome();
                 next = result.entity();
+                expiryMillis = result.getSweepMillis(commitMillis);
             }
-            long expiryMillis = next.getExpiryMillis();
             Collections.addAll(
                     arguments,
                     Arrays.copyOf(previous.row(), Math.min(previous.row().length, RowFormat.HEADER_SIZE)),

@@ -20,8 +20,10 @@ public final class ValkeyKeys {
     /** A sorted set of row keys by expiry time. */
     static final byte[] EXPIRIES = encodeText("trimfan:expiries:v1");
 
+    static final String HISTORY_PREFIX = "trimfan:history:v1:";
+
     /** A hash of commit counts; see record-commit.lua. */
-    static final byte[] HISTORY = encodeText("trimfan:history:v1:{379}");
+    static final byte[] HISTORY = encodeText(HISTORY_PREFIX + "{379}");
 
     /** A sorted set of epochs by the commit count that a client has seen and the server lacked. */
     static final byte[] MISSING_COMMITS = encodeText("trimfan:missing:v1");

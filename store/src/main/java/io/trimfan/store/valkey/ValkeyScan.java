@@ -2,6 +2,7 @@ package io.trimfan.store.valkey;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.ScanArgs;
@@ -21,12 +22,15 @@ import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.change.ChangeBatch;
 import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.change.StoredEntity;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -42,6 +46,7 @@ public final class ValkeyScan implements StoreScan {
 
     private final RedisClusterCommands<byte[], byte[]> commands;
     private final Runnable closer;
+    private final Set<ByteBuffer> commitCounts;
     private final Iterator<Scope> scopes = ChangedKeys.SCOPES.iterator();
     private Scope scope = Scope.USER;
     private long[] ids = {};
@@ -51,6 +56,7 @@ public final class ValkeyScan implements StoreScan {
     ValkeyScan(RedisClusterCommands<byte[], byte[]> commands, Runnable closer) {
         this.commands = commands;
         this.closer = closer;
+        commitCounts = readCommitCounts();
     }
 
     /** Returns nothing if {@code uri} names a standalone server. */
@@ -164,6 +170,23 @@ public final class ValkeyScan implements StoreScan {
         return ScanIterator.scan(
                 commands, ScanArgs.Builder.matches(prefix + "*").limit(KEYS_PER_SCAN))
                 .stream();
+    }
+
+    @Override
+    public boolean hasStoreChanged() {
+        return !readCommitCounts().equals(commitCounts);
+    }
+
+    /** Each shard of a Cluster has its own history. A rebuildable store has none. */
+    private Set<ByteBuffer> readCommitCounts() {
+        try {
+            return scanKeys(ValkeyKeys.HISTORY_PREFIX)
+                    .flatMap(key -> commands.hgetall(key).entrySet().stream()
+                            .map(field -> ByteBuffer.wrap(Bytes.concat(key, field.getKey(), field.getValue()))))
+                    .collect(Collectors.toSet());
+        } catch (RedisException e) {
+            throw StoreFutures.translateFailure(e);
+        }
     }
 
     @Override

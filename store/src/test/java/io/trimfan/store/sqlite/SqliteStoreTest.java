@@ -98,6 +98,12 @@ class SqliteStoreTest extends FeatureStoreContract {
     }
 
     @Test
+    void malformedRowFailsNoOtherWriteAndBlocksNoExpiry() throws Throwable {
+        checkMalformedRowFailsAlone(
+                () -> executeSql("UPDATE candidate_rows SET row = substr(row, 1, 15) WHERE id = 7"));
+    }
+
+    @Test
     void failedTransactionWritesNothingAndLaterWritesSucceed() throws SQLException {
         executeSql("CREATE TRIGGER fault BEFORE INSERT ON candidate_rows WHEN new.id = 2 BEGIN SELECT json('{'); END");
 

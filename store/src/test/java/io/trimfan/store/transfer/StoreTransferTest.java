@@ -7,6 +7,9 @@ import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.StoreScan;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +32,8 @@ class StoreTransferTest {
 
     @AutoClose
     FeatureStore source;
+
+    private Catalog catalog = Catalog.EMPTY;
 
     @BeforeEach
     void fillSource() {
@@ -45,6 +51,41 @@ class StoreTransferTest {
 
         assertThatThrownBy(() -> StoreTransfer.fillStore(changingSource, getUri("target"), Credentials.NONE))
                 .hasMessageContaining("the source changed");
+    }
+
+    @Test
+    void copyFailsIfTheSourceChangesDuringItsLastScan() {
+        AtomicInteger scanCount = new AtomicInteger();
+        Supplier<StoreScan> changingSource = () -> {
+            StoreScan scan = source.openScan();
+            if (scanCount.incrementAndGet() == 2) {
+                awaitResult(source.writeRows(CANDIDATE, createWrites(7, 1, createGroup("tags", 1))));
+            }
+            return scan;
+        };
+
+        assertThatThrownBy(() -> StoreTransfer.fillStore(changingSource, getUri("target"), Credentials.NONE))
+                .hasMessageContaining("the source changed");
+    }
+
+    @Test
+    void backupOfAnotherCatalogIsRefusedBeforeAnyWrite() {
+        awaitResult(source.writeRows(CANDIDATE, createWrites(100, 1, createGroup("unused"))));
+        awaitResult(source.deleteEntities(CANDIDATE, new long[] {100}));
+        EntityCounts counts =
+                StoreTransfer.createBackup(getUri("source"), directory.resolve("backup"), Credentials.NONE);
+        Feature tags = createGroup("tags").layout().getGroup().features().getFirst();
+        for (Feature conflict : List.of(
+                tags.asNullable(),
+                tags.withGroup("other"),
+                Feature.of("age", CANDIDATE, ValueType.INT32).withGroup("tags"))) {
+            catalog = Catalog.of(List.of(conflict));
+            assertThatThrownBy(this::restoreBackup).hasMessageContainingAll("does not fit", "group 'tags'");
+        }
+
+        catalog = Catalog.of(
+                List.of(tags, Feature.of("age", CANDIDATE, ValueType.INT32).withGroup("unused")));
+        assertThat(restoreBackup()).isEqualTo(counts);
     }
 
     @Test
@@ -85,7 +126,7 @@ class StoreTransferTest {
     }
 
     private EntityCounts restoreBackup() {
-        return StoreTransfer.restoreBackup(directory.resolve("backup"), getUri("target"), Credentials.NONE);
+        return StoreTransfer.restoreBackup(directory.resolve("backup"), catalog, getUri("target"), Credentials.NONE);
     }
 
     private String getUri(String name) {

@@ -64,6 +64,11 @@ class ValkeyStoreTest extends FeatureStoreContract {
     }
 
     @Test
+    void malformedRowFailsNoOtherWriteAndBlocksNoExpiry() throws Throwable {
+        checkMalformedRowFailsAlone(() -> server.runOkCommand("SET trimfan:candidate:7 malformed-row"));
+    }
+
+    @Test
     void fetchesFromPausedServerAreBounded() throws IOException {
         long revision = writeRow(1, createGroup("tags", 1));
 
