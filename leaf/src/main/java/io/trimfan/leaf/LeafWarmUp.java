@@ -35,6 +35,7 @@ import io.trimfan.transport.Message.Hello;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.ScoreRequest;
 import io.trimfan.transport.Payload;
+import io.trimfan.transport.netty.CongestionControl;
 import io.trimfan.transport.netty.EventLoopScheduler;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
@@ -142,7 +143,7 @@ final class LeafWarmUp implements LinkListener {
                     HostAndPort.fromParts("127.0.0.1", 0),
                     null,
                     () -> new LeafSession(models, rows, Credentials.NONE, metrics));
-            new NettyConnector(scheduler, null, null).connect("127.0.0.1:" + port, this);
+            new NettyConnector(scheduler, null, CongestionControl.SYSTEM).connect("127.0.0.1:" + port, this);
             waitForLeaf();
 
             for (int index = 0; index < frameCount && !budget.isExhausted(); index++) {

@@ -4,6 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.node.NodeOptions;
 import io.trimfan.root.engine.RowReuse;
+import io.trimfan.transport.netty.CongestionControl;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The configuration of a root.
  *
  * @param featureStore the store's URI
- * @param congestionControl the TCP algorithm of leaf connections, or null for the system's default
+ * @param congestionControl the TCP algorithm of the connections to leaves and from clients
  * @param otlpEndpoint where spans are sent, or null for no tracing
  */
 public record RootOptions(
@@ -20,7 +21,7 @@ public record RootOptions(
         int cacheMegabytes,
         boolean trimming,
         RowReuse rowReuse,
-        @Nullable String congestionControl,
+        CongestionControl congestionControl,
         @Nullable URI otlpEndpoint) {
     public RootOptions {
         long heapMegabytes = Runtime.getRuntime().maxMemory() >> 20;

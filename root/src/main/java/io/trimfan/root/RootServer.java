@@ -18,6 +18,7 @@ import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.root.warmup.RootWarmUp;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.backend.ShardState;
+import io.trimfan.transport.netty.CongestionControl;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.NettyConnector;
 import io.trimfan.transport.netty.SenderPool;
@@ -38,6 +39,7 @@ public final class RootServer implements AutoCloseable {
     private static final Duration FEED_TIMEOUT = Duration.ofSeconds(3);
 
     private final NodeOptions node;
+    private final CongestionControl congestionControl;
     private final PrometheusMeterRegistry meterRegistry = Metrics.createRegistry();
     private final FeatureStore store;
     private final RegistryClient registry;
@@ -50,6 +52,7 @@ public final class RootServer implements AutoCloseable {
 
     public RootServer(RootOptions options) {
         node = options.node();
+        congestionControl = options.congestionControl();
         URI otlpEndpoint = options.otlpEndpoint();
         traces = otlpEndpoint == null
                 ? null
@@ -65,7 +68,7 @@ public final class RootServer implements AutoCloseable {
                 .map(scheduler -> new LaneRuntime(
                         scheduler,
                         ZeroCopyConnector.wrapIfSupported(
-                                new NettyConnector(scheduler, sslContext, options.congestionControl()), senders)))
+                                new NettyConnector(scheduler, sslContext, congestionControl), senders)))
                 .toList();
         settings = new EngineSettings(
                 node.id(),
@@ -105,8 +108,8 @@ public final class RootServer implements AutoCloseable {
         }
         // Promotes the long-lived objects now, instead of in a long first pause under traffic.
         System.gc();
-        ApiServer server =
-                ApiServer.start(node.bindAddress(), node.credentials(), engine, store, meterRegistry, traces);
+        ApiServer server = ApiServer.start(
+                node.bindAddress(), congestionControl, node.credentials(), engine, store, meterRegistry, traces);
         apiServer = server;
         HostAndPort address = node.resolveAdvertisedAddress(server.getPort());
         registry.registerRoot(new RootRecord(node.id(), address.toString()));

@@ -4,6 +4,7 @@ import io.trimfan.cli.node.NodeFlags.Switch;
 import io.trimfan.root.RootOptions;
 import io.trimfan.root.RootServer;
 import io.trimfan.root.engine.RowReuse;
+import io.trimfan.transport.netty.CongestionControl;
 import java.net.URI;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ public final class RootCommand implements Callable<Integer> {
     @Option(
             names = "--congestion-control",
             paramLabel = "NAME",
-            description = "The TCP algorithm of leaf connections on Linux, or 'system'. Default: reno.")
+            description = "The TCP algorithm of leaf and client connections on Linux, or 'system'. Default: reno.")
     private String congestionControl = "reno";
 
     @Option(
@@ -60,7 +61,9 @@ public final class RootCommand implements Callable<Integer> {
                 cacheMegabytes,
                 trimming == Switch.ON,
                 rowReuse,
-                congestionControl.equals("system") ? null : congestionControl,
+                congestionControl.equals("system")
+                        ? CongestionControl.SYSTEM
+                        : new CongestionControl(congestionControl),
                 otlpEndpoint));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.start();

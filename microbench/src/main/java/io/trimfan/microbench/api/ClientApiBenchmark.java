@@ -23,6 +23,7 @@ import io.trimfan.root.api.ApiServer;
 import io.trimfan.root.api.ScoreRequests;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.transport.netty.CongestionControl;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
@@ -95,6 +96,7 @@ public final class ClientApiBenchmark {
         });
         return ApiServer.start(
                         HostAndPort.fromParts(HOST, 0),
+                        CongestionControl.SYSTEM,
                         credentials,
                         service,
                         unusedStore,

@@ -23,6 +23,7 @@ import io.trimfan.root.api.json.JsonCodec;
 import io.trimfan.root.scoring.ScoringService;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.transport.netty.CongestionControl;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class ApiServer implements AutoCloseable {
     /** Listens on {@code address}, whose port may be 0. Calls get UNAVAILABLE while {@code service} is not ready. */
     public static ApiServer start(
             HostAndPort address,
+            CongestionControl congestionControl,
             Credentials credentials,
             ScoringService service,
             FeatureStore store,
@@ -77,6 +79,7 @@ public final class ApiServer implements AutoCloseable {
                 registry,
                 scoreHandler.getInlineFeatures());
         ClientPort port = new ClientPort(address, credentials.getTls(), (builder, eventLoops) -> {
+            builder.childChannelPipelineCustomizer(pipeline -> congestionControl.applyTo(pipeline.channel()));
             addMethodRoutes(builder, methods, authorizer, registry);
             operatorRoutes.addHttpRoutes(builder);
             operatorRoutes.addGrpcRoutes(builder, eventLoops);

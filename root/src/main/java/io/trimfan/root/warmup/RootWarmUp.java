@@ -20,6 +20,7 @@ import io.trimfan.store.EntityKey;
 import io.trimfan.store.FetchPart;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.netty.CongestionControl;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
 import io.trimfan.transport.netty.NettyConnector;
@@ -53,7 +54,8 @@ public final class RootWarmUp {
             List<LaneRuntime> runtimes = eventLoops.getSchedulers().stream()
                     .map(scheduler -> new LaneRuntime(
                             scheduler,
-                            ZeroCopyConnector.wrapIfSupported(new NettyConnector(scheduler, null, null), senders)))
+                            ZeroCopyConnector.wrapIfSupported(
+                                    new NettyConnector(scheduler, null, CongestionControl.SYSTEM), senders)))
                     .toList();
             RowSource store = RowSource.ofScopes((scope, ids) -> StoreFutures.combineAll(
                             realStore.startFetch(EntityKey.listKeys(scope, ids)).stream()

@@ -18,6 +18,7 @@ import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.transport.netty.CongestionControl;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -47,7 +48,13 @@ public final class ApiFixture implements AutoCloseable {
     ApiFixture(Path directory, Credentials credentials, @Nullable TraceExporter traces) {
         store = FeatureStore.open("sqlite:" + directory.resolve("features.db"));
         server = ApiServer.start(
-                HostAndPort.fromParts("127.0.0.1", 0), credentials, service, store, Metrics.createRegistry(), traces);
+                HostAndPort.fromParts("127.0.0.1", 0),
+                CongestionControl.SYSTEM,
+                credentials,
+                service,
+                store,
+                Metrics.createRegistry(),
+                traces);
         channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort())
                 .usePlaintext()
                 .flowControlWindow(1 << 16)

@@ -1,7 +1,5 @@
 package io.trimfan.transport.netty;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -9,15 +7,12 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.LinkListener;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,17 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class NettyConnector implements Connector {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final int READ_SIZE = 32 << 10;
-    private static final int IPPROTO_TCP = 6;
-    private static final int TCP_CONGESTION = 13;
 
     private final DeferredFlushes flushes = new DeferredFlushes();
     private final Bootstrap bootstrap;
-    private final @Nullable String congestionControl;
+    private final CongestionControl congestionControl;
     private final @Nullable SslContext sslContext;
 
-    /** {@code congestionControl} names a Linux TCP algorithm; null keeps the system's default. */
     public NettyConnector(
-            EventLoopScheduler scheduler, @Nullable SslContext sslContext, @Nullable String congestionControl) {
+            EventLoopScheduler scheduler, @Nullable SslContext sslContext, CongestionControl congestionControl) {
         this.sslContext = sslContext;
         ChannelFactory<Channel> channelFactory = EventLoops::createSocketChannel;
         bootstrap = new Bootstrap()
@@ -90,14 +82,7 @@ public final class NettyConnector implements Connector {
         return bootstrap.clone().handler(new ChannelInitializer<Channel>() {
             @Override
             protected void initChannel(Channel channel) {
-                if (congestionControl != null && Epoll.isAvailable()) {
-                    ByteBuffer name = UTF_8.encode(congestionControl);
-                    channel.config()
-                            .setOption(
-                                    new RawUnixChannelOption(
-                                            "TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.remaining()),
-                                    name);
-                }
+                congestionControl.applyTo(channel);
                 if (sslContext != null) {
                     channel.pipeline().addLast(sslContext.newHandler(Frame.ALLOCATOR, peer.getHost(), peer.getPort()));
                 }

@@ -42,7 +42,7 @@ class ZeroCopyConnectorTest {
     private final EventLoopScheduler lane = rootLoops.getSchedulers().getFirst();
     private final SenderPool senders = new SenderPool(8);
     private final Connector connector =
-            ZeroCopyConnector.wrapIfSupported(new NettyConnector(lane, null, null), senders);
+            ZeroCopyConnector.wrapIfSupported(new NettyConnector(lane, null, CongestionControl.SYSTEM), senders);
     private final int port = LinkServer.listen(leafLoops, HostAndPort.fromParts("127.0.0.1", 0), null, LeafEnd::new);
     private final CompletableFuture<Void> leafResumption = new CompletableFuture<>();
 

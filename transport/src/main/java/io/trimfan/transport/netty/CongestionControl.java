@@ -1,0 +1,33 @@
+package io.trimfan.transport.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Linux TCP congestion control algorithm, or the system's default if {@code name} is null.
+ *
+ * <p>Requests and responses are bursts. BBR, the default of some systems, paces a burst at the connection's recent rate, and so
+ * queues it on a link that has room. See journal/separate-machines.md.
+ */
+public record CongestionControl(@Nullable String name) {
+    public static final CongestionControl SYSTEM = new CongestionControl(null);
+
+    private static final int IPPROTO_TCP = 6;
+    private static final int TCP_CONGESTION = 13;
+
+    /** Has no effect on other systems than Linux. */
+    public void applyTo(Channel channel) {
+        if (name != null && channel instanceof EpollSocketChannel) {
+            ByteBuffer value = UTF_8.encode(name);
+            channel.config()
+                    .setOption(
+                            new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, value.remaining()),
+                            value);
+        }
+    }
+}
