@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Ints;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.node.Credentials;
@@ -142,7 +143,7 @@ public final class LeafSession implements LinkListener {
         ServingState state = models.getState();
         announcedState = state;
         if (previous == null || state.desiredState().hasUpdateFor(previous.desiredState())) {
-            getLink().send(state.desiredState());
+            getLink().send(state.desiredState().toMessage(protocolVersion));
         }
         LoadedModel model = state.activeModel();
         if (previous == null || !Objects.equals(model, previous.activeModel())) {
@@ -164,7 +165,7 @@ public final class LeafSession implements LinkListener {
         if (model != null) {
             return scoreRequest(request, model, model.getSignature(), startNanos);
         }
-        model = state.activeModel();
+        model = state.selectModel(request.versionId());
         if (model == null) {
             return rejectRequest(request, RejectionReason.NOT_SERVING);
         }
@@ -192,16 +193,21 @@ public final class LeafSession implements LinkListener {
                 }
             }
         }
+        long scoringStartNanos = getNanoTime();
         float[] scores = model.scorePayload(payloadSignature, columns, request.rowCount(), metrics, startNanos);
+        long endNanos = getNanoTime();
         ModelVersion name = model.getName();
-        metrics.recordScores(name, scores.length, getNanoTime() - startNanos);
+        metrics.recordScores(name, scores.length, endNanos - startNanos);
         return new ScoreReply(
                 request.requestId(),
                 name.model(),
                 name.version(),
                 model.getSignature().getId(),
                 scores,
-                report);
+                report,
+                protocolVersion < Message.USER_CANARY_PROTOCOL_VERSION
+                        ? 0
+                        : Ints.saturatedCast(endNanos - scoringStartNanos));
     }
 
     private Message rejectRequest(ScoreRequest request, RejectionReason reason) {

@@ -31,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a leaf towards its desired state: loads the selected version and the one that a rollback would select, switches
- * once the selected one is warm, and keeps serving through failed loads.
+ * Moves a leaf towards its desired state: loads the selected version and a standby version, switches once the selected one
+ * is warm, and keeps serving through failed loads. The standby version is a canary by user, or else the target of a rollback.
  *
  * <p>Thread-safe. Only {@code scheduler} accesses the mutable state, which it publishes as a {@link ServingState}.
  */
@@ -110,10 +110,15 @@ public final class ModelManager {
         } else if (deployment != null) {
             followDeployment(deployment);
         }
+        LoadedModel standbyModel = findStandbyModel(deployment);
+        LoadedModel previousCanary = state.findUserCanary();
+        if (previousCanary != null && !previousCanary.equals(standbyModel) && !previousCanary.equals(activeModel)) {
+            drainModel(previousCanary);
+        }
         state = new ServingState(
                 desiredState,
                 activeModel,
-                findStandbyModel(),
+                standbyModel,
                 List.copyOf(drainingModels),
                 loadedModels.keySet().stream().map(ModelVersion::version).toList(),
                 loadErrors.isEmpty()
@@ -122,11 +127,14 @@ public final class ModelManager {
         listeners.forEach(Runnable::run);
     }
 
-    private @Nullable LoadedModel findStandbyModel() {
+    private @Nullable LoadedModel findStandbyModel(@Nullable Deployment deployment) {
+        String canaryVersion = deployment == null ? null : deployment.findUserCanaryVersion();
         return loadedModels.values().stream()
                 .filter(model -> activeModel != null
                         && !model.equals(activeModel)
-                        && model.getName().model().equals(activeModel.getName().model()))
+                        && model.getName().model().equals(activeModel.getName().model())
+                        && (canaryVersion == null
+                                || canaryVersion.equals(model.getName().version())))
                 .findFirst()
                 .orElse(null);
     }
@@ -139,15 +147,16 @@ public final class ModelManager {
             releaseCount++;
         }
         ModelVersion selected = new ModelVersion(deployment.model(), deployment.selectVersion(identity.leafId()));
-        String rollbackVersion = deployment.selectRollbackVersion(identity.leafId());
-        ModelVersion rollback =
-                rollbackVersion == null ? selected : new ModelVersion(deployment.model(), rollbackVersion);
+        String canaryVersion = deployment.findUserCanaryVersion();
+        String standbyVersion =
+                canaryVersion != null ? canaryVersion : deployment.selectRollbackVersion(identity.leafId());
+        ModelVersion standby = standbyVersion == null ? selected : new ModelVersion(deployment.model(), standbyVersion);
         // The stable version loads first, in case the memory does not hold both.
         ModelVersion stable = new ModelVersion(deployment.model(), deployment.stableVersion());
-        retainVersions(List.of(stable, selected, rollback));
+        retainVersions(List.of(stable, selected, standby));
 
-        // A leaf that has just started waits for its rollback version too, since it may lose the registry at any time.
-        if (activeModel == null && !loadedModels.containsKey(rollback) && !loadErrors.containsKey(rollback)) {
+        // A leaf that has just started waits for its standby version too, since it may lose the registry at any time.
+        if (activeModel == null && !loadedModels.containsKey(standby) && !loadErrors.containsKey(standby)) {
             return;
         }
         LoadedModel model = loadedModels.get(selected);
@@ -155,9 +164,13 @@ public final class ModelManager {
             model = loadedModels.get(stable);
         }
         LoadError stableError = loadErrors.get(stable);
-        if (model == null && activeModel == null && stableError != null && stableError.outOfMemory()) {
+        if (model == null
+                && activeModel == null
+                && canaryVersion == null
+                && stableError != null
+                && stableError.outOfMemory()) {
             // Before its restart, the leaf refused the stable version too, and kept serving the previous one.
-            model = loadedModels.get(rollback);
+            model = loadedModels.get(standby);
         }
         if (model != null) {
             activateModel(model);
@@ -228,13 +241,17 @@ public final class ModelManager {
             return;
         }
         if (activeModel != null) {
-            drainingModels.addFirst(activeModel);
-            scheduler.schedule(DRAIN_PERIOD.toNanos(), () -> {
-                drainingModels.removeLast();
-                releaseCount++;
-                reconcileModels();
-            });
+            drainModel(activeModel);
         }
         activeModel = model;
+    }
+
+    private void drainModel(LoadedModel model) {
+        drainingModels.addFirst(model);
+        scheduler.schedule(DRAIN_PERIOD.toNanos(), () -> {
+            drainingModels.removeLast();
+            releaseCount++;
+            reconcileModels();
+        });
     }
 }

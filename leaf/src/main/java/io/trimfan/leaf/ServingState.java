@@ -1,6 +1,7 @@
 package io.trimfan.leaf;
 
 import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.deployment.Deployment;
 import io.trimfan.transport.Message.DesiredState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,13 @@ public record ServingState(
         List<LoadedModel> drainingModels,
         List<String> loadedVersions,
         @Nullable String error) {
+    /** Returns the standby version if it is a canary by user, so that roots send it frames. */
+    @Nullable
+    LoadedModel findUserCanary() {
+        Deployment deployment = desiredState.deployment();
+        return deployment != null && deployment.findUserCanaryVersion() != null ? standbyModel : null;
+    }
+
     /** Returns the version that scores a payload trimmed to {@code signatureId}: the named one, or else the latest. */
     @Nullable
     LoadedModel findModel(SignatureId signatureId, int versionId) {
@@ -37,6 +45,14 @@ public record ServingState(
             latest = latest == null && hasSignature(model, signatureId) ? model : latest;
         }
         return latest;
+    }
+
+    /** Returns the version for a payload that no version's signature matches: the standby one if named, or else the active one. */
+    @Nullable
+    LoadedModel selectModel(int versionId) {
+        return standbyModel != null && standbyModel.getAnnouncement().versionId() == -versionId
+                ? standbyModel
+                : activeModel;
     }
 
     private static boolean isNamed(@Nullable LoadedModel model, SignatureId signatureId, int versionId) {

@@ -3,6 +3,7 @@ package io.trimfan.transport;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.DeploymentVersion1;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.reuse.CacheReport;
 import java.util.BitSet;
@@ -14,10 +15,13 @@ public sealed interface Message {
     /** The oldest protocol version that this release speaks. */
     int MIN_PROTOCOL_VERSION = 1;
 
-    int MAX_PROTOCOL_VERSION = 2;
+    int MAX_PROTOCOL_VERSION = 3;
 
     /** The first protocol version with the current reuse payloads, version IDs and {@link Standby}. */
     int ROW_REUSE_PROTOCOL_VERSION = 2;
+
+    /** The first protocol version with deployments of record version 2, and with the scoring time in a reply. */
+    int USER_CANARY_PROTOCOL_VERSION = 3;
 
     /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
     int ANY_VERSION = 0;
@@ -59,9 +63,19 @@ public sealed interface Message {
             return deployment != null
                     && (other.deployment == null
                             || !deployment.model().equals(other.deployment.model())
-                            || deployment.revision().isAfter(other.deployment.revision()));
+                            || deployment.supersedes(other.deployment));
+        }
+
+        /** Returns the message that a peer of {@code protocolVersion} can read. */
+        public Message toMessage(int protocolVersion) {
+            return protocolVersion >= USER_CANARY_PROTOCOL_VERSION
+                    ? this
+                    : new DesiredStateVersion1(topology, deployment == null ? null : DeploymentVersion1.of(deployment));
         }
     }
+
+    /** A {@link DesiredState} for a peer of protocol version 1 or 2. It is decoded as a {@code DesiredState}. */
+    record DesiredStateVersion1(Topology topology, @Nullable DeploymentVersion1 deployment) implements Message {}
 
     /**
      * What the leaf runs from now on.
@@ -107,7 +121,12 @@ public sealed interface Message {
     record MissingRows(
             long requestId, BitSet rows, @Nullable CacheReport cacheReport) implements Answer {}
 
-    /** The scores of a request, with the version that computed them and that version's signature. Only the answer to a reuse payload has a cache report. */
+    /**
+     * The scores of a request, with the version that computed them and that version's signature.
+     *
+     * @param cacheReport null unless the request had a reuse payload
+     * @param scoringNanos the time that the model took, or 0 before protocol version 3
+     */
     @SuppressWarnings("ArrayRecordComponent") // Boxed scores would cost an allocation per candidate.
     record ScoreReply(
             long requestId,
@@ -115,8 +134,19 @@ public sealed interface Message {
             String version,
             SignatureId signatureId,
             float[] scores,
-            @Nullable CacheReport cacheReport)
-            implements Answer {}
+            @Nullable CacheReport cacheReport,
+            int scoringNanos)
+            implements Answer {
+        public ScoreReply(
+                long requestId,
+                String model,
+                String version,
+                SignatureId signatureId,
+                float[] scores,
+                @Nullable CacheReport cacheReport) {
+            this(requestId, model, version, signatureId, scores, cacheReport, 0);
+        }
+    }
 
     /** Rejects a request whose payload the leaf's model cannot read, and names the signature that it can. */
     record SignatureMismatch(long requestId, Signature requiredSignature) implements Answer {}

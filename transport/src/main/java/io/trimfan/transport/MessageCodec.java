@@ -52,6 +52,8 @@ public final class MessageCodec {
     private static final int OBSOLETE_PAYLOAD = 1;
     private static final int REUSE_PAYLOAD = 2;
 
+    private static final int REPORT_FIELDS_LENGTH = Long.BYTES + Integer.BYTES + 1;
+
     /** Enough for a reply of 1,000 scores. */
     private static final int INITIAL_BODY_CAPACITY = 5_000;
 
@@ -81,7 +83,7 @@ public final class MessageCodec {
             case Hello _ -> writeJson(HELLO, message, body);
             case Welcome _ -> writeJson(WELCOME, message, body);
             case Refusal _ -> writeJson(REFUSAL, message, body);
-            case DesiredState _ -> writeJson(DESIRED_STATE, message, body);
+            case DesiredState _, Message.DesiredStateVersion1 _ -> writeJson(DESIRED_STATE, message, body);
             case Announcement announcement -> {
                 writeAnnouncement(announcement, fields, body);
                 yield ANNOUNCEMENT;
@@ -112,6 +114,9 @@ public final class MessageCodec {
                 fields.writeLongLE(reply.requestId());
                 SignatureCodec.writeId(fields, reply.signatureId());
                 writeReport(reply.cacheReport(), fields, body);
+                if (reply.scoringNanos() != 0) {
+                    fields.writeIntLE(reply.scoringNanos());
+                }
                 writeString(body, reply.model());
                 writeString(body, reply.version());
                 writeScores(body, reply.scores());
@@ -190,7 +195,9 @@ public final class MessageCodec {
         long requestId = fields.readLongLE();
         SignatureId signatureId = SignatureCodec.readId(fields);
         CacheReport report = readReport(fields, body);
-        return new ScoreReply(requestId, readString(body), readString(body), signatureId, readScores(body), report);
+        int scoringNanos = fields.isReadable() ? fields.readIntLE() : 0;
+        return new ScoreReply(
+                requestId, readString(body), readString(body), signatureId, readScores(body), report, scoringNanos);
     }
 
     private static MissingRows readMissingRows(ByteBuf fields, ByteBuf body) {
@@ -228,7 +235,7 @@ public final class MessageCodec {
     }
 
     private static @Nullable CacheReport readReport(ByteBuf fields, ByteBuf body) {
-        if (!fields.isReadable()) {
+        if (!fields.isReadable(REPORT_FIELDS_LENGTH)) {
             return null;
         }
         long[] changes = new long[body.readUnsignedShortLE()];

@@ -23,7 +23,7 @@ public final class RegistryRecords {
         Deployment deployment = update.deployment();
         if (deployment != null) {
             Deployment known = deployments.get(deployment.model());
-            if (known == null || deployment.revision().isAfter(known.revision())) {
+            if (known == null || deployment.supersedes(known)) {
                 deployments.put(deployment.model(), deployment);
                 changed = true;
             }

@@ -8,8 +8,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Canary;
-import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
@@ -49,7 +49,7 @@ class ProtocolVersion1Test {
     @MethodSource("listMessages")
     void encodedFrameOnlyAppendsFixedFields(String name, Message message) throws IOException {
         Frame expected = readGoldenFrame(name);
-        Frame frame = MessageCodec.encode(message);
+        Frame frame = MessageCodec.encode(message instanceof Message.DesiredState state ? state.toMessage(1) : message);
 
         assertThat(frame.getType()).isEqualTo(expected.getType());
         assertThat(frame.header().readableBytes()).isLessThanOrEqualTo(64);
@@ -66,10 +66,8 @@ class ProtocolVersion1Test {
     }
 
     static List<Arguments> listMessages() {
-        ChangeRequest change = ChangeRequest.of("user", "");
-        Deployment deployment = Deployment.of("click", "v1", 1, change)
-                .startCanary(new Canary("v2", 50, List.of("p0-0")), change)
-                .withoutHistory();
+        Deployment deployment = new Deployment(
+                "click", new Revision(1, 2), "v1", new Canary("v2", 50, List.of("p0-0")), List.of(), List.of());
         Topology topology = Topology.EMPTY.addPartitions(List.of("p0")).assignModel("click", List.of("p0"));
         Payload payload = Payload.of(Unpooled.wrappedBuffer(new byte[] {1, 0, 0, 0, 2, 0, 0, 0}));
         return List.of(

@@ -10,12 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A deployment as commands print it.
  *
- * @param canaryPercent the actual share of the model's leaves, which is the requested one rounded to whole leaves
+ * @param canaryPercent the share of users, or the actual share of the model's leaves, which is the requested one rounded to whole leaves
  */
 record DeploymentSummary(
         String model,
         String stableVersion,
         @Nullable String canaryVersion,
+        Canary.@Nullable Mode canaryMode,
         double canaryPercent,
         List<String> canaryLeaves,
         List<String> previousVersions) {
@@ -25,23 +26,33 @@ record DeploymentSummary(
                 ? List.of()
                 : leaves.stream()
                         .map(RegisteredLeaf::getLeafId)
-                        .filter(canary::includesLeaf)
+                        .filter(canary::isHeldByLeaf)
                         .toList();
         return new DeploymentSummary(
                 deployment.model(),
                 deployment.stableVersion(),
                 canary == null ? null : canary.version(),
-                100.0 * canaryLeaves.size() / Math.max(1, leaves.size()),
+                canary == null ? null : canary.mode(),
+                canary != null && canary.selectsUsers()
+                        ? canary.percent()
+                        : 100.0 * canaryLeaves.size() / Math.max(1, leaves.size()),
                 canaryLeaves,
                 deployment.previousVersions());
     }
 
     void printText(OutputOption output) {
         output.printLine("Stable: %s version %s", model, stableVersion);
-        if (canaryVersion != null) {
+        if (canaryMode != null) {
             output.printLine(
-                    "Canary: %s version %s on %.1f%% of its leaves: %s",
-                    model, canaryVersion, canaryPercent, String.join(", ", canaryLeaves));
+                    "Canary: %s version %s %s",
+                    model,
+                    canaryVersion,
+                    switch (canaryMode) {
+                        case LEAVES ->
+                            "on %.1f%% of its leaves: %s".formatted(canaryPercent, String.join(", ", canaryLeaves));
+                        case USERS -> "for %s%% of users".formatted(canaryPercent);
+                        case SHADOW -> "as a shadow for %s%% of users".formatted(canaryPercent);
+                    });
         }
     }
 }

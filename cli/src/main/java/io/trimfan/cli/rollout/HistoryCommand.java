@@ -1,12 +1,18 @@
 package io.trimfan.cli.rollout;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
+import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.HistoryEntry;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.RolloutAdmin;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -40,7 +46,12 @@ final class HistoryCommand implements Runnable {
     private static List<Object> toRow(HistoryEntry entry) {
         String canary = entry.canaryVersion() == null
                 ? "-"
-                : "%s (%s%%)".formatted(entry.canaryVersion(), entry.canaryPercent());
+                : "%s (%s%% %s)"
+                        .formatted(
+                                entry.canaryVersion(),
+                                new DecimalFormat("0.###", DecimalFormatSymbols.getInstance(Locale.ROOT))
+                                        .format(entry.canaryPercent()),
+                                requireNonNullElse(entry.canaryMode(), Canary.Mode.LEAVES));
         return List.of(
                 entry.time().truncatedTo(ChronoUnit.SECONDS),
                 entry.user(),

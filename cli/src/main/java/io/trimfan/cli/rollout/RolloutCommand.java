@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code trimfan rollout}. */
 @Command(
         name = "rollout",
-        description = "Try a version on some leaves, then promote it or roll it back.",
+        description = "Try a version on some users or leaves, then promote it or roll it back.",
         subcommands = {
             StartCommand.class,
             PromoteCommand.class,

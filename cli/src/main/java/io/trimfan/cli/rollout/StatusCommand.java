@@ -10,6 +10,7 @@ import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
 import io.trimfan.root.scoring.RootStatus;
 import io.trimfan.root.scoring.RootStatus.Quantiles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -50,14 +51,18 @@ final class StatusCommand implements Runnable {
                             Stream.of(summary.stableVersion()), Stream.ofNullable(summary.canaryVersion()))
                     .map(version -> VersionTraffic.of(new ModelVersion(model, version), roots.documents()))
                     .toList();
+            List<String> warnings = new ArrayList<>(roots.errors());
+            if (convergence.isCanaryUnserved()) {
+                warnings.add(Convergence.UNSERVED_CANARY_MESSAGE);
+            }
             Result result = new Result(
                     summary,
                     convergence.partitions(),
-                    convergence.isComplete(),
+                    convergence.isComplete() && !convergence.isCanaryUnserved(),
                     convergence.getPendingLeaves(),
                     convergence.getOfflineLeaves(),
                     traffic,
-                    roots.errors());
+                    warnings);
             output.printResult(result, () -> printText(result, convergence));
         }
     }
@@ -66,7 +71,11 @@ final class StatusCommand implements Runnable {
         result.deployment().printText(output);
         output.printLine("Earlier versions: %s", result.deployment().previousVersions());
         output.printLine("Partitions: %s", result.partitions());
-        output.printLine("Converged: %s%n", result.converged() ? "yes" : "no: " + convergence.describeUnconverged());
+        output.printLine(
+                "Converged: %s%n",
+                result.converged()
+                        ? "yes"
+                        : convergence.isComplete() ? "no" : "no: " + convergence.describeUnconverged());
         output.printTable(
                 List.of("VERSION", "REQUESTS", "P99 MS", "UNSCORED", "SCORE P1 / P10 / P50 / P90 / P99"),
                 result.traffic().stream().map(StatusCommand::toRow).toList());

@@ -1,19 +1,24 @@
 package io.trimfan.core.deployment;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ImmutableSortedMap;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.HistoryEntry.Action;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which version of one model each of its leaves should serve. Transitions are pure and idempotent: one that changes
- * nothing returns {@code this}, and any other increments the revision and appends to the history.
+ * nothing returns {@code this}, and any other increments the revision.
  *
  * @param previousVersions earlier stable versions, latest first: the targets of successive rollbacks
  * @param history the latest changes, oldest first
+ * @param thresholds the limits of a canary's verdict that differ from the defaults, by name
  */
 public record Deployment(
         String model,
@@ -21,19 +26,32 @@ public record Deployment(
         String stableVersion,
         @Nullable Canary canary,
         List<String> previousVersions,
-        List<HistoryEntry> history) {
+        List<HistoryEntry> history,
+        Map<String, Double> thresholds) {
     public static final int MAX_PREVIOUS_VERSION_COUNT = 5;
     public static final int MAX_HISTORY_LENGTH = 200;
 
     public Deployment {
         previousVersions = List.copyOf(previousVersions);
         history = List.copyOf(history);
+        // A record of version 1 has no thresholds.
+        thresholds = ImmutableSortedMap.copyOf(requireNonNullElse(thresholds, Map.of()));
+    }
+
+    public Deployment(
+            String model,
+            Revision revision,
+            String stableVersion,
+            @Nullable Canary canary,
+            List<String> previousVersions,
+            List<HistoryEntry> history) {
+        this(model, revision, stableVersion, canary, previousVersions, history, Map.of());
     }
 
     /** Returns the first deployment of {@code model}. */
     public static Deployment of(String model, String version, long epoch, ChangeRequest request) {
         return new Deployment(model, new Revision(epoch, 0), version, null, List.of(), List.of())
-                .recordChange(Action.DEPLOY, request, version, null, List.of());
+                .recordChange(Action.DEPLOY, request, version, List.of());
     }
 
     public String selectVersion(String leafId) {
@@ -46,6 +64,11 @@ public record Deployment(
             return stableVersion;
         }
         return previousVersions.isEmpty() ? null : previousVersions.getFirst();
+    }
+
+    /** Returns the version that every leaf holds for some users beside the stable one, in place of its rollback version. */
+    public @Nullable String findUserCanaryVersion() {
+        return canary != null && canary.selectsUsers() ? canary.version() : null;
     }
 
     /** Returns the stable version, the canary version and the rollback targets: none after undeployment. */
@@ -61,7 +84,7 @@ public record Deployment(
     /** Makes {@code version} stable without a canary. */
     public Deployment deployVersion(String version, ChangeRequest request) {
         if (isLastAction(Action.UNDEPLOY)) {
-            return recordChange(Action.DEPLOY, request, version, null, List.of());
+            return recordChange(Action.DEPLOY, request, version, List.of());
         }
         if (version.equals(stableVersion)) {
             return this;
@@ -70,8 +93,14 @@ public record Deployment(
         return replaceStableVersion(Action.DEPLOY, version, request);
     }
 
-    /** Starts a canary, or changes the leaves of the running one. */
-    public Deployment startCanary(Canary newCanary, ChangeRequest request) {
+    public Deployment startCanary(Canary requested, ChangeRequest request) {
+        return startCanary(requested, requested.percent(), request);
+    }
+
+    /** Starts a canary, or changes the share or mode of the running one. The history records {@code actualPercent}. */
+    public Deployment startCanary(Canary requested, double actualPercent, ChangeRequest request) {
+        Canary newCanary = requested.withStartTime(
+                canary != null && canary.mode() == requested.mode() ? canary.startTime() : request.time());
         if (newCanary.equals(canary)) {
             return this;
         }
@@ -82,7 +111,7 @@ public record Deployment(
         if (canary != null && !canary.version().equals(newCanary.version())) {
             checkNoCanary();
         }
-        return recordChange(Action.CANARY, request, stableVersion, newCanary, previousVersions);
+        return recordChange(Action.CANARY, request, stableVersion, newCanary, actualPercent, previousVersions);
     }
 
     public Deployment promoteCanary(ChangeRequest request) {
@@ -144,14 +173,12 @@ public record Deployment(
         }
         List<String> olderVersions =
                 previousVersions.subList(previousVersions.indexOf(version) + 1, previousVersions.size());
-        return recordChange(Action.ROLLBACK, request, version, null, olderVersions);
+        return recordChange(Action.ROLLBACK, request, version, olderVersions);
     }
 
     /** Records that no partition serves the model. The record remains, so that its revision never decreases. */
     public Deployment markUndeployed(ChangeRequest request) {
-        return isLastAction(Action.UNDEPLOY)
-                ? this
-                : recordChange(Action.UNDEPLOY, request, stableVersion, null, List.of());
+        return isLastAction(Action.UNDEPLOY) ? this : recordChange(Action.UNDEPLOY, request, stableVersion, List.of());
     }
 
     public boolean isLastAction(Action action) {
@@ -159,11 +186,40 @@ public record Deployment(
     }
 
     public Deployment withoutHistory() {
-        return new Deployment(model, revision, stableVersion, canary, previousVersions, List.of());
+        return new Deployment(model, revision, stableVersion, canary, previousVersions, List.of(), thresholds);
     }
 
     public Deployment withEpoch(long epoch) {
-        return new Deployment(model, revision.withEpoch(epoch), stableVersion, canary, previousVersions, history);
+        return new Deployment(
+                model, revision.withEpoch(epoch), stableVersion, canary, previousVersions, history, thresholds);
+    }
+
+    public Deployment withThresholds(Map<String, Double> newThresholds) {
+        return new Deployment(model, revision, stableVersion, canary, previousVersions, history, newThresholds);
+    }
+
+    /** Replaces the thresholds. That changes no version, so the history does not list it. */
+    public Deployment changeThresholds(Map<String, Double> newThresholds) {
+        return newThresholds.equals(thresholds)
+                ? this
+                : new Deployment(
+                        model,
+                        revision.incrementNumber(),
+                        stableVersion,
+                        canary,
+                        previousVersions,
+                        history,
+                        newThresholds);
+    }
+
+    /** Whether this is a later revision than {@code other}, or the same one with the parts that record version 1 lacks. */
+    public boolean supersedes(Deployment other) {
+        return revision.isAfter(other.revision)
+                || (revision.equals(other.revision) && hasVersion2Parts() && !other.hasVersion2Parts());
+    }
+
+    private boolean hasVersion2Parts() {
+        return !thresholds.isEmpty() || (canary != null && canary.startTime() != null);
     }
 
     private boolean hasBeenStable(String version) {
@@ -195,7 +251,12 @@ public record Deployment(
                 .filter(olderVersion -> !olderVersion.equals(version))
                 .limit(MAX_PREVIOUS_VERSION_COUNT)
                 .toList();
-        return recordChange(action, request, version, null, olderVersions);
+        return recordChange(action, request, version, olderVersions);
+    }
+
+    private Deployment recordChange(
+            Action action, ChangeRequest request, String newStableVersion, List<String> newPreviousVersions) {
+        return recordChange(action, request, newStableVersion, null, 0, newPreviousVersions);
     }
 
     private Deployment recordChange(
@@ -203,6 +264,7 @@ public record Deployment(
             ChangeRequest request,
             String newStableVersion,
             @Nullable Canary newCanary,
+            double canaryPercent,
             List<String> newPreviousVersions) {
         List<HistoryEntry> newHistory = new ArrayList<>(history);
         newHistory.add(new HistoryEntry(
@@ -212,11 +274,18 @@ public record Deployment(
                 request.reason(),
                 newStableVersion,
                 newCanary == null ? null : newCanary.version(),
-                newCanary == null ? 0 : newCanary.percent()));
+                canaryPercent,
+                newCanary == null ? null : newCanary.mode()));
         if (newHistory.size() > MAX_HISTORY_LENGTH) {
             newHistory.removeFirst();
         }
         return new Deployment(
-                model, revision.incrementNumber(), newStableVersion, newCanary, newPreviousVersions, newHistory);
+                model,
+                revision.incrementNumber(),
+                newStableVersion,
+                newCanary,
+                newPreviousVersions,
+                newHistory,
+                thresholds);
     }
 }

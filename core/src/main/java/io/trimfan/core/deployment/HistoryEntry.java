@@ -5,7 +5,12 @@ import java.time.Instant;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** One change to a deployment, with the versions that it resulted in. */
+/**
+ * One change to a deployment, with the versions that it resulted in.
+ *
+ * @param canaryPercent the share of users, or the actual share of leaves
+ * @param canaryMode null without a canary, and in a record of version 1
+ */
 public record HistoryEntry(
         Action action,
         Instant time,
@@ -13,7 +18,8 @@ public record HistoryEntry(
         String reason,
         String stableVersion,
         @Nullable String canaryVersion,
-        double canaryPercent) {
+        double canaryPercent,
+        Canary.@Nullable Mode canaryMode) {
     /** The command that made the change. */
     public enum Action {
         DEPLOY,

@@ -7,15 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.DeploymentVersion1;
 import io.trimfan.core.deployment.HistoryEntry;
 import io.trimfan.core.deployment.HistoryEntry.Action;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.TestRegistry;
+import io.trimfan.registry.storage.RecordCodec;
+import io.trimfan.registry.storage.RegistryPaths;
+import io.trimfan.registry.storage.Znodes;
 import java.time.Duration;
 import java.util.List;
+import org.apache.zookeeper.Op;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -95,6 +101,42 @@ class RolloutAdminTest {
         Deployment redeployed = admin.deployModel("click", "2", List.of("p2"), createRequest());
         assertThat(redeployed.revision()).isGreaterThan(before);
         assertThat(redeployed.previousVersions()).isEmpty();
+    }
+
+    @Test
+    void historyRecordsActualShareAndConvergenceDetectsUnservedCanary() {
+        RegistryClient canaryLeaf = startLeaf("p0-0");
+        startLeaf("p1-0");
+        assertThat(admin.startCanary("click", "2", 5, createRequest())
+                        .history()
+                        .getLast()
+                        .canaryPercent())
+                .isEqualTo(50);
+
+        canaryLeaf.registerLeaf(createLeaf("p0-0", 100, "2"));
+        await().until(() -> !admin.getConvergence("click").isCanaryUnserved());
+        canaryLeaf.close();
+        assertThat(admin.getConvergence("click").isCanaryUnserved()).isTrue();
+    }
+
+    @Test
+    void earlierReleaseReadsNoCanaryByUserAndItsChangeWins() {
+        String path = RegistryPaths.toDeploymentPath("click");
+        Deployment started =
+                admin.startUserCanary("click", Canary.selectUsers("2", 100, Canary.Mode.USERS), createRequest());
+        assertThat(admin.getDeployment("click")).isEqualTo(started);
+        // This type refuses the same keys as the earlier release.
+        DeploymentVersion1 stored =
+                client.getSession().runOperation(znodes -> znodes.findRecord(path, DeploymentVersion1.class));
+        assertThat(stored.canary()).isNull();
+
+        byte[] rolledBack = RecordCodec.encodeRecord(DeploymentVersion1.of(started.rollBack(null, createRequest())));
+        client.getSession().runOperation(znodes -> {
+            znodes.applyOperations(List.of(Op.setData(path, rolledBack, Znodes.ANY_VERSION)));
+            return true;
+        });
+        assertThat(admin.getDeployment("click").canary()).isNull();
+        assertThat(admin.getDeployment("click").revision()).isGreaterThan(started.revision());
     }
 
     private RegistryClient startLeaf(String leafId) {

@@ -2,12 +2,16 @@ package io.trimfan.registry.admin;
 
 import static java.util.stream.Collectors.joining;
 
+import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A deployment, beside what the leaves of its partitions report. */
 public record Convergence(Deployment deployment, List<String> partitions, List<RegisteredLeaf> leaves) {
+    public static final String UNSERVED_CANARY_MESSAGE =
+            "no leaf runs the canary, so it gets no traffic; run 'rollout start' again to select leaves, or roll back";
+
     /** Returns the IDs of the online leaves that do not serve their version yet. */
     public List<String> getPendingLeaves() {
         return leaves.stream()
@@ -29,6 +33,14 @@ public record Convergence(Deployment deployment, List<String> partitions, List<R
                 .filter(partition -> leaves.stream()
                         .noneMatch(leaf -> leaf.endpoint().partition().equals(partition)))
                 .toList();
+    }
+
+    /** Whether there is a canary, but no online leaf that serves it. */
+    public boolean isCanaryUnserved() {
+        Canary canary = deployment.canary();
+        return canary != null
+                && leaves.stream()
+                        .noneMatch(leaf -> canary.isHeldByLeaf(leaf.getLeafId()) && leaf.hasConverged(deployment));
     }
 
     /** Whether every partition has a leaf, and every leaf has confirmed its version. */

@@ -43,12 +43,14 @@ public record RegisteredLeaf(
         return record != null;
     }
 
-    /** Whether the leaf reports that it is ready with the version that {@code deployment} selects for it. */
+    /** Whether the leaf reports that it is ready with the versions that {@code deployment} selects for it. */
     public boolean hasConverged(Deployment deployment) {
+        String userCanaryVersion = deployment.findUserCanaryVersion();
         return record != null
                 && record.ready()
                 && deployment.model().equals(record.model())
-                && deployment.selectVersion(getLeafId()).equals(record.version());
+                && deployment.selectVersion(getLeafId()).equals(record.version())
+                && (userCanaryVersion == null || record.loadedVersions().contains(userCanaryVersion));
     }
 
     /** Returns the leaf's ID and state, for an error message. */

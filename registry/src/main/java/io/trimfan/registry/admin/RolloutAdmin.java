@@ -108,11 +108,10 @@ public final class RolloutAdmin {
         });
     }
 
-    /** Starts a canary or changes its share. Prefers online leaves, and then those that already run the canary. */
+    /** Starts a canary by leaf or changes its share. Prefers online leaves, and then those that already run the canary. */
     public Deployment startCanary(String model, String version, double percent, ChangeRequest request) {
         return updateDeployment(model, (transaction, deployment) -> {
-            CatalogAdmin.checkFeaturesAvailable(transaction, transaction.getSignature(model, version));
-            versionCheck.checkVersion(transaction, new ModelVersion(model, version));
+            checkNewVersion(transaction, model, version);
             List<LeafEndpoint> leaves = readConvergence(transaction, model).leaves().stream()
                     .sorted(Comparator.comparing((RegisteredLeaf leaf) -> !leaf.isOnline())
                             .thenComparing(leaf ->
@@ -123,7 +122,16 @@ public final class RolloutAdmin {
                 throw new TrimfanException(
                         Code.FAILED_PRECONDITION, "model '%s' has no registered leaf to run a canary on", model);
             }
-            return deployment.startCanary(Canary.selectLeaves(version, percent, leaves), request);
+            Canary canary = Canary.selectLeaves(version, percent, leaves);
+            return deployment.startCanary(canary, 100.0 * canary.leafIds().size() / leaves.size(), request);
+        });
+    }
+
+    /** Starts a canary from {@link Canary#selectUsers}, or changes its share or mode. */
+    public Deployment startUserCanary(String model, Canary canary, ChangeRequest request) {
+        return updateDeployment(model, (transaction, deployment) -> {
+            checkNewVersion(transaction, model, canary.version());
+            return deployment.startCanary(canary, request);
         });
     }
 
@@ -137,8 +145,7 @@ public final class RolloutAdmin {
         String version = getDeployment(model).selectRollbackTarget(targetVersion, request);
         return updateDeployment(model, (transaction, deployment) -> {
             if (!deployment.listVersionsInUse().contains(version)) {
-                CatalogAdmin.checkFeaturesAvailable(transaction, transaction.getSignature(model, version));
-                versionCheck.checkVersion(transaction, new ModelVersion(model, version));
+                checkNewVersion(transaction, model, version);
             }
             return deployment.rollBack(version, request.withTime(Instant.now()));
         });
@@ -160,6 +167,11 @@ public final class RolloutAdmin {
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
+    }
+
+    private void checkNewVersion(Transaction transaction, String model, String version) {
+        CatalogAdmin.checkFeaturesAvailable(transaction, transaction.getSignature(model, version));
+        versionCheck.checkVersion(transaction, new ModelVersion(model, version));
     }
 
     private Deployment updateDeployment(String model, BiFunction<Transaction, Deployment, Deployment> transition) {

@@ -53,8 +53,16 @@ public sealed class RecordReader permits Transaction {
         return requireNonNullElse(znodes.findRecord(RegistryPaths.TOPOLOGY, Topology.class), Topology.EMPTY);
     }
 
+    /** A command of an earlier release writes only the record of version 1, which then has the later revision. */
     public @Nullable Deployment findDeployment(String model) {
-        return znodes.findRecord(RegistryPaths.toDeploymentPath(model), Deployment.class);
+        Deployment version1 = znodes.findRecord(RegistryPaths.toDeploymentPath(model), Deployment.class);
+        Deployment version2 = znodes.findRecord(RegistryPaths.toDeploymentVersion2Path(model), Deployment.class);
+        if (version1 == null || version2 == null) {
+            return version1;
+        }
+        return version1.revision().isAfter(version2.revision())
+                ? version1.withThresholds(version2.thresholds())
+                : version2;
     }
 
     public Deployment getDeployment(String model) {

@@ -33,6 +33,11 @@ public final class RegistryPaths {
         return DEPLOYMENTS + "/" + checkName("model name", model);
     }
 
+    /** The parent znode holds the same deployment in record version 1. */
+    static String toDeploymentVersion2Path(String model) {
+        return toDeploymentPath(model) + "/v2";
+    }
+
     public static String toModelPath(String model) {
         return MODELS + "/" + checkName("model name", model);
     }

@@ -1,6 +1,7 @@
 package io.trimfan.registry.storage;
 
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.DeploymentVersion1;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.Topology;
 import java.util.ArrayList;
@@ -62,7 +63,8 @@ public final class Transaction extends RecordReader {
     }
 
     public void putDeployment(Deployment deployment) {
-        putRecord(RegistryPaths.toDeploymentPath(deployment.model()), deployment);
+        putRecord(RegistryPaths.toDeploymentPath(deployment.model()), DeploymentVersion1.of(deployment));
+        putRecord(RegistryPaths.toDeploymentVersion2Path(deployment.model()), deployment);
     }
 
     public void putManifest(ModelManifest manifest) {

@@ -1,6 +1,5 @@
 package io.trimfan.root.engine;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.ImmutableLongArray;
@@ -94,8 +93,7 @@ final class FanOut implements PartitionCall.Listener {
             LeafConnection connection = call.selectConnection(MissingPartition.Reason.UNAVAILABLE, startNanos);
             if (connection != null) {
                 sendsBySignature
-                        .computeIfAbsent(
-                                requireNonNull(connection.getAnnouncement()).signature(), _ -> new ArrayList<>())
+                        .computeIfAbsent(call.selectSignature(connection), _ -> new ArrayList<>())
                         .add(() -> call.startAttempt(connection, AttemptKind.FIRST));
             }
         }

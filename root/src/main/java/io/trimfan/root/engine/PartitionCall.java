@@ -75,16 +75,22 @@ final class PartitionCall implements Attempt.Listener {
             failIfIdle(Reason.NO_MODEL);
             return null;
         }
-        LeafConnection connection =
-                replicas.selectConnection(this::isEligible, context.input().replicaSeed(), nowNanos);
+        LeafConnection connection = findConnection(nowNanos);
         if (connection == null) {
             failIfIdle(replicas.isCongested() ? Reason.OVERLOADED : reason);
         }
         return connection;
     }
 
+    Signature selectSignature(LeafConnection connection) {
+        return target.selectVersion(connection).signature();
+    }
+
+    /** A hedge never leaves the user's version, because the late attempt may still answer. */
     void startAttempt(LeafConnection connection, AttemptKind kind) {
-        startAttempt(connection, kind, requireNonNull(connection.getAnnouncement()), false);
+        if (kind != AttemptKind.HEDGE || target.hasUserVersion(connection)) {
+            startAttempt(connection, kind, target.selectVersion(connection), false);
+        }
     }
 
     void hedgeIfLate(HedgePolicy.Conditions conditions) {
@@ -147,10 +153,12 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         resendCount++;
+        Announcement version = target.selectVersion(attempt.getConnection());
+        int versionId = version.equals(announcement) ? Message.ANY_VERSION : version.versionId();
         startAttempt(
                 attempt.getConnection(),
                 AttemptKind.RESEND,
-                new Announcement(Message.ANY_VERSION, announcement.model(), announcement.version(), requiredSignature),
+                new Announcement(versionId, version.model(), version.version(), requiredSignature),
                 resendCount == MAX_RESEND_COUNT);
     }
 
@@ -205,6 +213,16 @@ final class PartitionCall implements Attempt.Listener {
         Attempt attempt = new Attempt(context, connection, version, kind, transfer, account, this);
         attempts.add(attempt);
         attempt.start(startNanos);
+    }
+
+    /** If no untried replica has loaded the user's version, the active version's scores are better than none. */
+    private @Nullable LeafConnection findConnection(long nowNanos) {
+        long seed = context.input().replicaSeed();
+        LeafConnection connection = target.getUserVersion() == null
+                ? null
+                : replicas.selectConnection(
+                        candidate -> isEligible(candidate) && target.hasUserVersion(candidate), seed, nowNanos);
+        return connection != null ? connection : replicas.selectConnection(this::isEligible, seed, nowNanos);
     }
 
     private boolean isEligible(LeafConnection connection) {

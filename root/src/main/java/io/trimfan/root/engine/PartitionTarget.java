@@ -1,11 +1,15 @@
 package io.trimfan.root.engine;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.root.canary.CanaryAssignment;
+import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.transport.Message.Announcement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +21,51 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasModel whether the topology assigns the partition a model
  * @param requiredModel the model that the caller asked for by name, which a leaf that still runs another cannot answer
+ * @param canary null unless the partition's model has a canary
  */
 record PartitionTarget(
-        String partition, boolean hasModel, @Nullable String requiredModel) {
+        String partition,
+        boolean hasModel,
+        @Nullable String requiredModel,
+        @Nullable CanaryAssignment canary) {
+    PartitionTarget(String partition, boolean hasModel, @Nullable String requiredModel) {
+        this(partition, hasModel, requiredModel, null);
+    }
+
+    /** Returns {@code targets} with the assignment of each partition's model, if it has one. */
+    static List<PartitionTarget> addCanaries(
+            List<PartitionTarget> targets, Map<String, CanaryAssignment> assignments, Topology topology) {
+        if (assignments.isEmpty()) {
+            return targets;
+        }
+        return targets.stream()
+                .map(target -> new PartitionTarget(
+                        target.partition,
+                        target.hasModel,
+                        target.requiredModel,
+                        assignments.get(topology.findModel(target.partition))))
+                .toList();
+    }
+
+    /** Returns the user's version if the leaf of {@code connection}, which must be serving, has loaded it, and else the active one. */
+    Announcement selectVersion(LeafConnection connection) {
+        Announcement canaryVersion = connection.getCanaryVersion();
+        return canaryVersion != null && canaryVersion.version().equals(getUserVersion())
+                ? canaryVersion
+                : requireNonNull(connection.getAnnouncement());
+    }
+
+    boolean hasUserVersion(LeafConnection connection) {
+        String userVersion = getUserVersion();
+        return userVersion == null
+                || userVersion.equals(selectVersion(connection).version());
+    }
+
+    @Nullable
+    String getUserVersion() {
+        return canary == null ? null : canary.getUserVersion();
+    }
+
     boolean acceptsModel(String model) {
         return requiredModel == null || requiredModel.equals(model);
     }

@@ -70,6 +70,10 @@ final class ScoringRequest implements FanOut.Listener {
         context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
         permit.recordLaneWait(getNanoTime() - submitNanos);
         requestId = lane.random().nextLong();
+        targets = PartitionTarget.addCanaries(
+                targets,
+                context.view().getCanaries().assignRequest(query.userId()),
+                context.view().getTopology());
         fetchNanos = getNanoTime();
         fetchSnapshot();
     }

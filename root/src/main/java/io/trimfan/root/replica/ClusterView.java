@@ -11,6 +11,7 @@ import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.snapshot.ColdStartRows;
+import io.trimfan.root.canary.RunningCanaries;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.RegistryRecords;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterView {
     private final LongSupplier clock;
+    private final RunningCanaries canaries = new RunningCanaries();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, ByteBudget> byteBudgets = new ConcurrentHashMap<>();
 
@@ -108,6 +110,7 @@ public final class ClusterView {
     @GuardedBy("this")
     private void publishRecords() {
         topology = records.getTopology();
+        canaries.updateDeployments(records.getDeployments());
         listeners.forEach(Runnable::run);
     }
 
@@ -139,6 +142,10 @@ public final class ClusterView {
 
     public ColdStartRows getColdStartRows() {
         return coldStartRows;
+    }
+
+    public RunningCanaries getCanaries() {
+        return canaries;
     }
 
     public Topology getTopology() {

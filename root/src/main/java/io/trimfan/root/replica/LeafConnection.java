@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.deployment.Deployment;
 import io.trimfan.node.Role;
 import io.trimfan.reuse.CacheReport;
 import io.trimfan.reuse.root.SentRows;
@@ -28,6 +30,7 @@ import io.trimfan.transport.ProtocolException;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,8 @@ public final class LeafConnection implements LinkListener {
     private @Nullable Link link;
     private @Nullable Announcement announcement;
     private @Nullable Announcement standbyVersion;
+    private @Nullable Announcement canaryVersion;
+    private @Nullable Deployment leafDeployment;
     private @Nullable DesiredState leafState;
     private @Nullable Signature definedUnion;
     private @Nullable Signature latestSignature;
@@ -73,9 +78,9 @@ public final class LeafConnection implements LinkListener {
         return announcement;
     }
 
-    /** Returns the other version that the leaf has loaded, and scores when a frame names it. */
-    public @Nullable Announcement getStandbyVersion() {
-        return standbyVersion;
+    /** Returns the canary by user that the leaf has loaded, and scores when a frame names it. */
+    public @Nullable Announcement getCanaryVersion() {
+        return canaryVersion;
     }
 
     /** Makes {@code union} known to the leaf, if it is not yet. Returns the number of bytes sent. */
@@ -175,7 +180,7 @@ public final class LeafConnection implements LinkListener {
             DesiredState state = context.view().getDesiredState(identity.partition());
             if (state.hasUpdateFor(leafState)) {
                 leafState = state;
-                requireNonNull(link).send(state);
+                requireNonNull(link).send(state.toMessage(handshake.getProtocolVersion()));
             }
         }
     }
@@ -218,9 +223,11 @@ public final class LeafConnection implements LinkListener {
             }
             case Announcement newAnnouncement -> replaceAnnouncement(newAnnouncement);
             case Withdrawal _ -> replaceAnnouncement(null);
-            case Message.Standby standby -> standbyVersion = standby.version();
+            case Message.Standby standby -> replaceStandby(standby.version());
             case DesiredState state -> {
                 leafState = state;
+                leafDeployment = state.deployment();
+                replaceStandby(standbyVersion);
                 context.view().updateFromLeaf(state);
                 forwardDesiredState();
             }
@@ -237,6 +244,7 @@ public final class LeafConnection implements LinkListener {
         }
         closed = true;
         replaceAnnouncement(null);
+        replaceStandby(null);
         if (cause instanceof ProtocolException) {
             context.metrics().recordProtocolError();
         }
@@ -245,13 +253,30 @@ public final class LeafConnection implements LinkListener {
     }
 
     private void replaceAnnouncement(@Nullable Announcement replacement) {
-        latestSignature = replacement == null ? null : replacement.signature();
-        context.view().replaceSignature(announcement == null ? null : announcement.signature(), latestSignature);
+        latestSignature = getSignature(replacement);
+        context.view().replaceSignature(getSignature(announcement), latestSignature);
         announcement = replacement;
         if (!established) {
             established = true;
             liveness.recordAnswer();
         }
+    }
+
+    /** The root fetches no features for a standby version that only awaits a rollback. */
+    private void replaceStandby(@Nullable Announcement replacement) {
+        standbyVersion = replacement;
+        Announcement canary = replacement != null
+                        && leafDeployment != null
+                        && replacement.model().equals(leafDeployment.model())
+                        && replacement.version().equals(leafDeployment.findUserCanaryVersion())
+                ? replacement
+                : null;
+        context.view().replaceSignature(getSignature(canaryVersion), getSignature(canary));
+        canaryVersion = canary;
+    }
+
+    private static @Nullable Signature getSignature(@Nullable Announcement version) {
+        return version == null ? null : version.signature();
     }
 
     // An answer is validated while its request is still queued, so that closing the connection fails that request over
@@ -272,12 +297,9 @@ public final class LeafConnection implements LinkListener {
     }
 
     private void handleReply(ScoreReply reply, PendingRequests.Entry request, long nowNanos) {
-        // An untrimmed payload is scored by whichever version the leaf last named.
         Signature expected = reply.signatureId().equals(request.signature.getId())
-                        || latestSignature == null
-                        || !request.signature.containsAll(latestSignature)
                 ? request.signature
-                : latestSignature;
+                : findSignatureWithin(request.signature, reply.signatureId());
         if (reply.scores().length != request.rowCount || !reply.signatureId().equals(expected.getId())) {
             throw new ProtocolException(
                     "the reply has %d scores for signature %s, expected %d for %s",
@@ -289,6 +311,15 @@ public final class LeafConnection implements LinkListener {
         if (request.sentRows != null && reply.cacheReport() != null) {
             request.sentRows.applyAnswer(reply.cacheReport(), new BitSet(0));
         }
+    }
+
+    /** An untrimmed payload is scored by one of the versions that the leaf last named. Returns {@code union} if none fits. */
+    private Signature findSignatureWithin(Signature union, SignatureId signatureId) {
+        return Stream.<@Nullable Signature>of(latestSignature, getSignature(announcement), getSignature(standbyVersion))
+                .filter(signature ->
+                        signature != null && signature.getId().equals(signatureId) && union.containsAll(signature))
+                .findFirst()
+                .orElse(union);
     }
 
     private void handleMissingRows(Message.MissingRows missing, PendingRequests.Entry request) {

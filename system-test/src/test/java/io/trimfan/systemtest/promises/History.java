@@ -1,6 +1,11 @@
 package io.trimfan.systemtest.promises;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.trimfan.systemtest.blackbox.Call;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +51,24 @@ record History(
             long endNanos,
             String stableVersion,
             String canaryVersion,
-            List<String> canaryLeaves) {
-        String selectVersion(String leaf) {
-            return canaryLeaves.contains(leaf) ? canaryVersion : stableVersion;
+            List<String> canaryLeaves,
+            int userPercent) {
+        String selectVersion(String leaf, long userId) {
+            if (userPercent == 0) {
+                return canaryLeaves.contains(leaf) ? canaryVersion : stableVersion;
+            }
+            return Math.unsignedMultiplyHigh(hashUser(userId), 100) < userPercent ? canaryVersion : stableVersion;
+        }
+
+        /** The hash that docs/rollouts.md defines. */
+        private long hashUser(long userId) {
+            try {
+                return ByteBuffer.wrap(
+                                MessageDigest.getInstance("SHA-256").digest((model + ":" + userId).getBytes(UTF_8)))
+                        .getLong();
+            } catch (NoSuchAlgorithmException e) {
+                throw new IllegalStateException(e);
+            }
         }
     }
 

@@ -41,6 +41,7 @@ record Mutation(String name, Promise promise, UnaryOperator<Exchange> change) {
                     "an unlisted unscored candidate",
                     Promise.NO_SILENT_PARTIAL,
                     response -> response.withArray("/results/0/unscored").removeAll()),
+            new Mutation("the version of another user", Promise.ROLLOUT_AND_ROLLBACK, Mutation::replaceUser),
             new Mutation("a superseded row", Promise.FRESH_ROWS, Mutation::delayExchange),
             new Mutation("a version after its rollback", Promise.ROLLOUT_AND_ROLLBACK, Mutation::delayExchange));
 
@@ -63,6 +64,19 @@ record Mutation(String name, Promise promise, UnaryOperator<Exchange> change) {
             change.accept(response);
             return replaceCall(exchange, 0, response.toString());
         });
+    }
+
+    private static Exchange replaceUser(Exchange exchange) {
+        Request request = exchange.request();
+        return new Exchange(
+                exchange.phase(),
+                new Request(
+                        request.userId() + 1,
+                        request.candidateIds(),
+                        request.selector(),
+                        request.expectedPartitions(),
+                        request.inlineSeeds()),
+                exchange.call());
     }
 
     private static Exchange delayExchange(Exchange exchange) {

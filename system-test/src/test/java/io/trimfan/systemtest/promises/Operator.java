@@ -33,6 +33,15 @@ record Operator(Cluster cluster, History history, long seed) {
                 version);
     }
 
+    void startUserCanary(String model, String version, int userPercent) {
+        changeDeployment(
+                model,
+                "rollout start --force --version %s --user-percent %d".formatted(version, userPercent),
+                history.getRollouts(model).getLast().stableVersion(),
+                version,
+                userPercent);
+    }
+
     void promoteCanary(String model) {
         changeDeployment(
                 model, "rollout promote", history.getRollouts(model).getLast().canaryVersion(), null);
@@ -53,7 +62,7 @@ record Operator(Cluster cluster, History history, long seed) {
             throw new IllegalStateException("a rollback without %s gave %s".formatted(leaf, result));
         }
         String stableVersion = history.getRollouts(model).getLast().stableVersion();
-        history.rollouts().add(new Rollout(model, startNanos, System.nanoTime(), stableVersion, null, List.of()));
+        history.rollouts().add(new Rollout(model, startNanos, System.nanoTime(), stableVersion, null, List.of(), 0));
     }
 
     void rollBackToVersion(String model, String version) {
@@ -71,6 +80,11 @@ record Operator(Cluster cluster, History history, long seed) {
     }
 
     private void changeDeployment(String model, String command, String stableVersion, String canaryVersion) {
+        changeDeployment(model, command, stableVersion, canaryVersion, 0);
+    }
+
+    private void changeDeployment(
+            String model, String command, String stableVersion, String canaryVersion, int userPercent) {
         long startNanos = System.nanoTime();
         JsonNode output = cluster.runCommand("%s %s --reason=%d".formatted(command, model, startNanos));
         List<String> canaryLeaves = output.required("canary_leaves")
@@ -78,6 +92,7 @@ record Operator(Cluster cluster, History history, long seed) {
                 .map(JsonNode::asText)
                 .toList();
         history.rollouts()
-                .add(new Rollout(model, startNanos, System.nanoTime(), stableVersion, canaryVersion, canaryLeaves));
+                .add(new Rollout(
+                        model, startNanos, System.nanoTime(), stableVersion, canaryVersion, canaryLeaves, userPercent));
     }
 }

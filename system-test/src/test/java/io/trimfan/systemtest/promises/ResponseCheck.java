@@ -159,7 +159,8 @@ final class ResponseCheck {
     private boolean isVersionSelected(String model, String version, String leaf) {
         long convergenceNanos = history.overlapsOutage(leaf, call) ? FAULT_CONVERGENCE_NANOS : CONVERGENCE_NANOS;
         for (Rollout rollout : history.getRollouts(model).reversed()) {
-            if (rollout.startNanos() <= call.endNanos() && version.equals(rollout.selectVersion(leaf))) {
+            if (rollout.startNanos() <= call.endNanos()
+                    && version.equals(rollout.selectVersion(leaf, request.userId()))) {
                 return true;
             }
             if (call.startNanos() - rollout.endNanos() > convergenceNanos) {

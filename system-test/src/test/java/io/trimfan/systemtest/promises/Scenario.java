@@ -62,6 +62,12 @@ final class Scenario {
         runPhase("registry faults", this::failRegistry);
         runPhase("root faults in a rollback", this::failRoots);
         measureBytes("bytes after rollback, reuse on", Cluster.REUSE_ROOT);
+        runPhase("faults in canaries by user", this::failUserCanaries);
+        measureBytes("bytes in canaries by user", Cluster.REUSE_ROOT);
+        runPhase("end of canaries by user", () -> {
+            operator.rollBackCanary("click");
+            operator.promoteCanary("share");
+        });
         return violations;
     }
 
@@ -157,6 +163,14 @@ final class Scenario {
     private void failRoots() {
         pauseNodes(List.of(Cluster.REUSE_ROOT), SHORT_PAUSE, () -> operator.rollBackCanary("click"));
         killNodes(List.of(Cluster.PLAIN_ROOT), () -> operator.rollBackCanary("share"));
+    }
+
+    private void failUserCanaries() {
+        operator.startUserCanary("click", "c2", 20);
+        operator.startUserCanary("share", "s3", 50);
+        pauseNodes(List.of("p2-0"), SHORT_PAUSE, () -> killNodes(List.of("p0-1"), () -> {}));
+        operator.startUserCanary("click", "c2", 60);
+        killNodes(REGISTRY_MEMBERS, () -> pauseNodes(List.of("p1-0"), SHORT_PAUSE, () -> {}));
     }
 
     private void measureBytes(String phase, String root) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelVersion;
@@ -355,5 +356,32 @@ class FaultScenarioTest {
         return results.stream()
                 .flatMap(result -> result.results().stream())
                 .collect(Collectors.groupingBy(PartitionResult::leafId, Collectors.counting()));
+    }
+
+    @Test
+    void untrimmedPayloadIsScoredByUserVersion() {
+        cluster.trimming = false;
+        cluster.restartRoot(0);
+        cluster.canaryMode = Canary.Mode.USERS;
+        String version = cluster.startCanary("share", 100, true);
+        cluster.events.advanceMillis(1000);
+
+        assertThat(cluster.runTraffic(1000))
+                .isNotEmpty()
+                .allMatch(CheckedRequest::isComplete)
+                .allMatch(result -> result.results().getLast().version().equals(version));
+    }
+
+    @Test
+    void userGetsStableVersionWhileNoLeafCanLoadCanary() {
+        String stableVersion =
+                cluster.registry.getState().deployments().get("share").stableVersion();
+        cluster.canaryMode = Canary.Mode.USERS;
+        cluster.registry.corruptArtifacts.add(new ModelVersion("share", cluster.startCanary("share", 100, false)));
+
+        assertThat(cluster.runTraffic(2000))
+                .isNotEmpty()
+                .allMatch(CheckedRequest::isComplete)
+                .allMatch(result -> result.results().getLast().version().equals(stableVersion));
     }
 }

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.feature.Feature;
@@ -72,6 +73,9 @@ final class SimulatedCluster implements AutoCloseable {
     long rowCacheBytes = TrimmedRowCache.MIN_CAPACITY;
     /** Whether a third of the requests have enough candidates for row reuse. */
     boolean hasLargeRequests = true;
+
+    /** Applies to canaries started from now on. */
+    Canary.Mode canaryMode = Canary.Mode.LEAVES;
 
     Function<Duration, CheckedRequest> requestFactory = timeout -> new CheckedRequest(this, timeout);
     /** Receives each checked result. */
@@ -151,7 +155,11 @@ final class SimulatedCluster implements AutoCloseable {
             required = group.features();
         }
         String version = registry.publishVersion(model, required);
-        registry.startCanary(model, version, percent);
+        if (canaryMode == Canary.Mode.LEAVES) {
+            registry.startCanary(model, version, percent);
+        } else {
+            registry.startUserCanary(model, Canary.selectUsers(version, percent, canaryMode));
+        }
         return version;
     }
 

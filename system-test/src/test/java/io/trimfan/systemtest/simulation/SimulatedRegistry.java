@@ -156,6 +156,10 @@ final class SimulatedRegistry {
                         deployment.startCanary(Canary.selectLeaves(version, percent, modelLeaves), createRequest()));
     }
 
+    void startUserCanary(String model, Canary canary) {
+        changeDeployment(model, deployment -> deployment.startCanary(canary, createRequest()));
+    }
+
     void promoteCanary(String model) {
         changeDeployment(model, deployment -> deployment.promoteCanary(createRequest()));
     }
