@@ -36,8 +36,11 @@ public final class ReuseFormat {
     /** The revision of a row that has cold-start values. It is always inline, and never cached. */
     public static final long NO_REVISION = 0;
 
-    /** The journal position of a root that has read nothing yet. */
+    /** The journal position of a root that has read nothing yet. The leaf answers from the start of its history. */
     public static final long NO_POSITION = -1;
+
+    /** The journal position of a root that has no room for a mirror. The leaf answers with no changes. */
+    public static final long NO_MIRROR = -2;
 
     /** The limit on a payload's rows and on a signature's features, which a leaf numbers with 16 bits each. */
     public static final int MAX_INDEX_COUNT = 1 << Short.SIZE;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.reuse.leaf.TrimmedRowCache;
 import io.trimfan.reuse.root.CacheMirror;
+import io.trimfan.reuse.root.CacheMirrors;
 import io.trimfan.reuse.root.RowKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -84,11 +85,44 @@ class CacheMirrorTest {
     }
 
     @Test
+    void restartedRootLearnsAllRowsOfAWarmLeafOverSeveralAnswers() {
+        try (TrimmedRowCache largeCache = new TrimmedRowCache(16 << 20, 1)) {
+            new ReuseLink(largeCache)
+                    .sendUnknownRows(createRange(0, 10_000), SIGNATURE)
+                    .applyAnswer();
+            ReuseLink restarted = new ReuseLink(largeCache, new CacheMirrors(16 << 20, 0));
+
+            for (int expectedCount : List.of(5_904, 1_808, 0)) {
+                restarted.sendUnknownRows(createRange(0, 1), SIGNATURE).applyAnswer();
+
+                assertThat(restarted
+                                .findUnknownRows(createRange(0, 10_000), SIGNATURE)
+                                .cardinality())
+                        .isEqualTo(expectedCount);
+            }
+        }
+    }
+
+    @Test
+    void rootWithoutRoomForAMirrorGetsNoHistory() {
+        otherRoot.sendUnknownRows(createRange(0, 100), SIGNATURE).applyAnswer();
+        for (int leaf = 0; leaf < 192; leaf++) {
+            root.mirrors.getMirror("leaf-" + leaf, SIGNATURE.getId(), 0);
+        }
+
+        assertThat(root.sendUnknownRows(createRange(0, 1), SIGNATURE).report().changes())
+                .isEmpty();
+    }
+
+    @Test
     void restartedRootNoticesThatTheLeafHoldsItsUnknownRows() {
-        otherRoot.sendUnknownRows(createRange(0, 300), SIGNATURE).applyAnswer();
-        root.sendUnknownRows(createRange(0, 100), SIGNATURE).applyAnswer();
+        otherRoot.sendUnknownRows(createRange(0, 200), SIGNATURE).applyAnswer();
+        ReuseLink.Exchange duplicates = root.sendUnknownRows(createRange(0, 100), SIGNATURE);
+        ReuseLink.Exchange probe = root.sendRows(createRange(100, 200), SIGNATURE, new BitSet());
+
+        duplicates.applyAnswer();
         double afterDuplicates = root.getMirror(SIGNATURE).getUnknownHitCount();
-        root.sendRows(createRange(100, 200), SIGNATURE, new BitSet()).applyAnswer();
+        probe.applyAnswer();
 
         assertThat(afterDuplicates)
                 .isPositive()

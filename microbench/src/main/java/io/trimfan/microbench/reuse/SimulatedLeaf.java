@@ -56,7 +56,7 @@ final class SimulatedLeaf {
         return missingRows;
     }
 
-    /** Without {@code withHistory}, the journal has the production size, and a new mirror starts at its end. */
+    /** Without {@code withHistory}, the journal has 131,072 changes, and a new mirror starts at its end. */
     CacheReport createReport(long position, int duplicateRowCount, boolean withHistory) {
         long oldestPosition =
                 Math.max(firstPosition, endPosition - (withHistory ? HISTORY_CAPACITY : JOURNAL_CAPACITY));

@@ -7,6 +7,7 @@ import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.reuse.CacheReport;
 import io.trimfan.reuse.ReuseFormat;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.SplittableRandom;
@@ -23,17 +24,20 @@ public final class TrimmedRowCache implements AutoCloseable {
     public static final long MAX_CAPACITY = 32L << 30;
 
     /** The rows of a signature that has been idle for longer than this many others are left to eviction. */
-    private static final int MAX_SIGNATURE_COUNT = 8;
+    private static final int MAX_SIGNATURE_COUNT = 4;
 
-    /** At 2,000 changes per second, a root may be away for a minute before it must forget what the leaf holds. */
-    private static final int MAX_JOURNAL_CAPACITY = 1 << 17;
+    /** A journal has one change per 512 bytes of the cache, so it lists most rows, and all journals take a sixteenth. */
+    private static final int JOURNAL_DIVISOR = 64;
+
+    /** A small cache turns over quickly, so its journals may exceed their share up to this size, or an eighth of the cache. */
+    private static final long SMALL_JOURNAL_SIZE = 1 << 20;
 
     /** The rows of one signature. The tag stands for the signature in cached rows, and is never reassigned. */
     record Section(int tag, ChangeJournal journal) {}
 
     private final Arena arena = Arena.ofShared();
     private final RandomGenerator random;
-    private final int journalCapacity;
+    private final long journalSize;
 
     // The lock guards the ring, the journals and the fields below. Reading a row's memory needs the read lock.
     private final StampedLock lock = new StampedLock();
@@ -48,8 +52,8 @@ public final class TrimmedRowCache implements AutoCloseable {
                     "row cache capacity is %d bytes, expected %d to %d", capacity, MIN_CAPACITY, MAX_CAPACITY);
         }
         random = new SplittableRandom(seed);
-        journalCapacity = (int) Math.min(capacity / Long.SIZE, MAX_JOURNAL_CAPACITY);
-        ring = new RowRing(arena, capacity, this::recordEviction);
+        journalSize = Math.max(capacity / JOURNAL_DIVISOR, Math.min(capacity / 8, SMALL_JOURNAL_SIZE));
+        ring = new RowRing(arena, capacity - capacity / JOURNAL_DIVISOR * MAX_SIGNATURE_COUNT, this::recordEviction);
     }
 
     public long getCommittedSize() {
@@ -61,12 +65,9 @@ public final class TrimmedRowCache implements AutoCloseable {
         try {
             Section section = sections.get(signatureId);
             if (section == null) {
-                section = new Section(++lastTag, new ChangeJournal(journalCapacity, random.nextLong() >>> 2));
+                section = new Section(++lastTag, createJournal());
             }
             sections.putLast(signatureId, section);
-            if (sections.size() > MAX_SIGNATURE_COUNT) {
-                sections.pollFirstEntry();
-            }
             return section;
         } finally {
             lock.unlock(stamp);
@@ -112,6 +113,15 @@ public final class TrimmedRowCache implements AutoCloseable {
         } finally {
             lock.unlock(stamp);
         }
+    }
+
+    /** At the limit of sections, takes the memory of the one that has been idle longest. */
+    private ChangeJournal createJournal() {
+        checkState(arena.scope().isAlive(), "the row cache is closed");
+        MemorySegment memory = sections.size() < MAX_SIGNATURE_COUNT
+                ? HugePages.reserveMemory(arena, journalSize)
+                : sections.pollFirstEntry().getValue().journal.releaseMemory();
+        return new ChangeJournal(memory, random.nextLong() >>> 2);
     }
 
     private void recordEviction(long row) {

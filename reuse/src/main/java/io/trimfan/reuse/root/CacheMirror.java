@@ -16,7 +16,7 @@ public final class CacheMirror {
 
     private final RowDirectory directory;
     private final int bit;
-    private volatile long position = ReuseFormat.NO_POSITION;
+    private volatile long position;
     private volatile double unknownHitCount;
     private volatile boolean retired;
     volatile long lastUseNanos;
@@ -24,6 +24,7 @@ public final class CacheMirror {
     CacheMirror(RowDirectory directory, int bit) {
         this.directory = directory;
         this.bit = bit;
+        position = bit == NO_BIT ? ReuseFormat.NO_MIRROR : ReuseFormat.NO_POSITION;
     }
 
     /** Returns the rows that the leaf is not known to hold. They include those that cannot be cached. */
@@ -59,7 +60,7 @@ public final class CacheMirror {
     }
 
     synchronized void applyAnswer(SentRows sent, CacheReport report, BitSet missingRows) {
-        if (sent.position() != ReuseFormat.NO_POSITION && sent.position() != report.firstPosition()) {
+        if (sent.position() >= 0 && sent.position() != report.firstPosition()) {
             // The leaf has restarted, or has evicted rows that it can no longer name.
             retired = true;
         }
