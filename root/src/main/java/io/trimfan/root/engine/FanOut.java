@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.ImmutableLongArray;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.metrics.Stage;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one snapshot to every target partition, and collects the answers until all are in or the response is due. */
 final class FanOut implements PartitionCall.Listener {
-    private static final long FIRST_CHECK_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
     private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
     /** With fewer partitions, failed replicas could account for three quarters of the calls. */
@@ -110,7 +111,7 @@ final class FanOut implements PartitionCall.Listener {
             lastSendNanos = getNanoTime();
             lane.load().recordSends(lastSendNanos - startNanos);
             context.metrics().recordStage(Stage.LAST_SEND, lastSendNanos - startNanos);
-            scheduleCheck(FIRST_CHECK_DELAY_NANOS);
+            scheduleCheck(HedgePolicy.MIN_DELAY_NANOS);
         }
     }
 
@@ -172,14 +173,10 @@ final class FanOut implements PartitionCall.Listener {
             return;
         }
         scheduleCheck(Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
-        if (isDelayShared(checkNanos)) {
+        if (isDelayShared(checkNanos) || context.admission().isOverloaded()) {
             return;
         }
-        HedgePolicy.Conditions conditions = new HedgePolicy.Conditions(
-                checkNanos,
-                input.responseDueNanos() - startNanos,
-                context.admission().isOverloaded());
-        calls.forEach(call -> call.hedgeIfLate(conditions));
+        calls.forEach(call -> call.hedgeIfLate(checkNanos, input.responseDueNanos() - startNanos));
     }
 
     /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.metrics.LoadOutcome;
 import io.trimfan.root.replica.ByteBudget;
@@ -93,26 +94,22 @@ final class PartitionCall implements Attempt.Listener {
         }
     }
 
-    void hedgeIfLate(HedgePolicy.Conditions conditions) {
+    /** {@code timeoutNanos} is the time that the fan-out had at its start. */
+    void hedgeIfLate(long nowNanos, long timeoutNanos) {
         Attempt latest = done ? null : findLatestPendingAttempt();
         if (latest == null || !latest.isAwaitingAnswer()) {
             return;
         }
-        HedgePolicy policy = new HedgePolicy(
-                conditions, latest.getConnection(), latest.getLatestFrame().sentNanos());
-        if (!policy.isLate()) {
+        LeafConnection other = findConnection(nowNanos);
+        if (other == null || other.getDetector().isSuspected(nowNanos)) {
             return;
         }
-        latest.getConnection().ejectReplica(conditions.nowNanos());
-        LeafConnection other = replicas.selectConnection(
-                candidate -> isEligible(candidate) && policy.isResponsive(candidate),
-                context.input().replicaSeed(),
-                conditions.nowNanos());
-        if (other != null) {
+        HedgePolicy policy = replicas.getHedgePolicy();
+        long delayNanos = policy.getDelayNanos(other.getDetector().estimateLatencyNanos(nowNanos), timeoutNanos);
+        if (latest.getConnection().getDetector().isSuspected(nowNanos, timeoutNanos)) {
+            startAttempt(other, AttemptKind.FAILOVER);
+        } else if (nowNanos - latest.getLatestFrame().sentNanos() >= delayNanos) {
             startAttempt(other, AttemptKind.HEDGE);
-            if (!done && isEligible(other) && policy.allowsFailover(other)) {
-                startAttempt(other, AttemptKind.FAILOVER);
-            }
         }
     }
 
@@ -123,7 +120,9 @@ final class PartitionCall implements Attempt.Listener {
 
     @Override
     public void onFrameSent() {
-        context.input().routedPartitions().add(target.partition());
+        if (context.input().routedPartitions().add(target.partition())) {
+            replicas.getHedgePolicy().recordCall();
+        }
     }
 
     @Override
@@ -196,14 +195,9 @@ final class PartitionCall implements Attempt.Listener {
         Transfer transfer = untrimmed
                 ? policy.selectUntrimmed(version.signature())
                 : policy.selectTransfer(connection, version.signature(), account, context.payloads(), startNanos);
-        if (kind == AttemptKind.HEDGE && transfer instanceof PlainTransfer) {
-            int requiredBytes = requireNonNull(findLatestPendingAttempt())
-                    .getLatestFrame()
-                    .content()
-                    .requiredBytes();
-            if (!account.tryReserveFrames(requiredBytes, requiredBytes)) {
-                return;
-            }
+        if (kind == AttemptKind.HEDGE && !tryPayForHedge(transfer, account)) {
+            account.close();
+            return;
         }
         if (!listener.prepareSend(version.signature())) {
             account.close();
@@ -223,6 +217,16 @@ final class PartitionCall implements Attempt.Listener {
                 : replicas.selectConnection(
                         candidate -> isEligible(candidate) && target.hasUserVersion(candidate), seed, nowNanos);
         return connection != null ? connection : replicas.selectConnection(this::isEligible, seed, nowNanos);
+    }
+
+    /** A reuse frame's bytes were reserved when it was selected. */
+    private boolean tryPayForHedge(Transfer transfer, ByteBudget.Account account) {
+        int requiredBytes = requireNonNull(findLatestPendingAttempt())
+                .getLatestFrame()
+                .content()
+                .requiredBytes();
+        return (transfer instanceof ReuseTransfer || account.tryReserveFrames(requiredBytes, requiredBytes))
+                && replicas.getHedgePolicy().tryAcquireHedge();
     }
 
     private boolean isEligible(LeafConnection connection) {

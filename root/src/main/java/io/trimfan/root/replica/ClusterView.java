@@ -10,6 +10,7 @@ import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.feature.Feature;
+import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.core.snapshot.ColdStartRows;
 import io.trimfan.root.canary.RunningCanaries;
 import io.trimfan.root.fetch.RequiredGroups;
@@ -33,6 +34,7 @@ public final class ClusterView {
     private final LongSupplier clock;
     private final RunningCanaries canaries = new RunningCanaries();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final Map<String, HedgePolicy> hedgePolicies = new ConcurrentHashMap<>();
     private final Map<String, ByteBudget> byteBudgets = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
@@ -125,6 +127,10 @@ public final class ClusterView {
     /** Returns the budget that all lanes share for one leaf. */
     ByteBudget getByteBudget(String leafId, int laneCount) {
         return byteBudgets.computeIfAbsent(leafId, _ -> new ByteBudget(laneCount));
+    }
+
+    HedgePolicy getHedgePolicy(String partition) {
+        return hedgePolicies.computeIfAbsent(partition, _ -> new HedgePolicy());
     }
 
     List<LeafEndpoint> getLeaves() {

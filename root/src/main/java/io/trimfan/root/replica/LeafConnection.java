@@ -1,11 +1,14 @@
 package io.trimfan.root.replica;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.node.Role;
 import io.trimfan.reuse.CacheReport;
 import io.trimfan.reuse.root.SentRows;
@@ -38,6 +41,12 @@ import org.jspecify.annotations.Nullable;
  * validated answer to the frame's listener. Only its lane's thread accesses it.
  */
 public final class LeafConnection implements LinkListener {
+    /** A suspected leaf gets no traffic anyway, so closing can wait until a pause is implausible. */
+    static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+    static final long HEARTBEAT_INTERVAL_NANOS = SECONDS.toNanos(3);
+    static final long SLOW_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
     private final LaneContext context;
     private final LeafIdentity identity;
     private final ByteBudget byteBudget;
@@ -45,8 +54,7 @@ public final class LeafConnection implements LinkListener {
     private final Handshake handshake;
     private final QueueMonitor queue;
     private final PendingRequests pendingRequests = new PendingRequests();
-    private final Liveness liveness;
-    private final ReplicaHealth health = new ReplicaHealth();
+    private final FailureDetector detector;
     private @Nullable Link link;
     private @Nullable Announcement announcement;
     private @Nullable Announcement standbyVersion;
@@ -57,6 +65,7 @@ public final class LeafConnection implements LinkListener {
     private @Nullable Signature latestSignature;
     private boolean established;
     private boolean pingPending;
+    private boolean suspected;
     private boolean closed;
 
     LeafConnection(LaneContext context, LeafIdentity identity, Consumer<@Nullable Throwable> closeListener) {
@@ -66,7 +75,10 @@ public final class LeafConnection implements LinkListener {
         byteBudget = context.view().getByteBudget(identity.leafId(), context.laneCount());
         handshake = new Handshake(identity);
         queue = context.admission().getPartitionQueue(identity.partition());
-        liveness = new Liveness(context.scheduler().getNanoTime());
+        long nowNanos = context.scheduler().getNanoTime();
+        detector = new FailureDetector(nowNanos);
+        // The first announcement answers the handshake.
+        detector.recordRequest(nowNanos);
     }
 
     public String getLeafId() {
@@ -96,7 +108,7 @@ public final class LeafConnection implements LinkListener {
     public int sendRequest(
             ScoreRequest request, Signature payloadSignature, @Nullable SentRows sentRows, AttemptListener listener) {
         int frameLength = requireNonNull(link).send(request);
-        liveness.recordRequest(request.sentNanos());
+        detector.recordRequest(request.sentNanos());
         pendingRequests.addEntry(new PendingRequests.Entry(request, payloadSignature, sentRows), listener);
         return frameLength;
     }
@@ -118,57 +130,40 @@ public final class LeafConnection implements LinkListener {
         return requireNonNull(link).isLocal();
     }
 
-    public long getHedgeDelayNanos() {
-        return health.getHedgeDelayNanos();
+    public FailureDetector getDetector() {
+        return detector;
     }
 
-    /** Returns how long the leaf has owed an answer without sending anything. */
-    public long getSilenceNanos(long nowNanos) {
-        return liveness.getSilenceNanos(nowNanos);
-    }
-
-    /** Avoids this connection until it answers a probe quickly. */
-    public void ejectReplica(long nowNanos) {
-        if (!health.isEjected()) {
-            health.startEjection(nowNanos);
-            context.metrics().recordEjection();
-        }
-    }
-
-    public boolean isEjected() {
-        return health.isEjected();
-    }
-
-    Health getHealth() {
+    Health getHealth(long nowNanos) {
         if (!established || closed) {
             return Health.DISCONNECTED;
         }
         if (announcement == null) {
             return Health.NOT_SERVING;
         }
-        return health.isEjected() ? Health.EJECTED : Health.SERVING;
+        return detector.isSuspected(nowNanos) ? Health.EJECTED : Health.SERVING;
     }
 
     boolean hasCapacity() {
         return !pendingRequests.isFull() && requireNonNull(link).isWritable();
     }
 
-    boolean hasPendingRequests() {
-        return pendingRequests.getCount() > 0;
+    int getPendingCount() {
+        return pendingRequests.getCount();
     }
 
-    /** Estimates how long one more request would take. */
-    long estimateLatencyNanos(long nowNanos) {
-        return (pendingRequests.getCount() + 1) * (health.getExpectedLatencyNanos() + getSilenceNanos(nowNanos));
-    }
-
-    /** Sends a heartbeat if the connection is idle or ejected, and closes it after a long silence. */
-    void checkLiveness(long nowNanos) {
-        if (getSilenceNanos(nowNanos) > Liveness.SILENCE_TIMEOUT_NANOS) {
-            close(new IOException(
-                    "no answer for %d s".formatted(NANOSECONDS.toSeconds(Liveness.SILENCE_TIMEOUT_NANOS))));
-        } else if (established && !pingPending && (health.isProbeDue(nowNanos) || liveness.isHeartbeatDue(nowNanos))) {
-            liveness.recordRequest(nowNanos);
+    /** Sends a heartbeat if the connection is idle, sooner if it is avoided as {@code slow}, and closes it after a long silence. */
+    void checkLiveness(boolean slow, long nowNanos) {
+        boolean wasSuspected = suspected;
+        suspected = getHealth(nowNanos) == Health.EJECTED;
+        if (suspected && !wasSuspected) {
+            context.metrics().recordEjection();
+        }
+        long intervalNanos = slow ? SLOW_HEARTBEAT_INTERVAL_NANOS : HEARTBEAT_INTERVAL_NANOS;
+        if (detector.getSilenceNanos(nowNanos) > SILENCE_TIMEOUT_NANOS) {
+            close(new IOException("no answer for %d s".formatted(NANOSECONDS.toSeconds(SILENCE_TIMEOUT_NANOS))));
+        } else if (established && !pingPending && detector.getIdleNanos(nowNanos) > intervalNanos) {
+            detector.recordRequest(nowNanos);
             pingPending = true;
             requireNonNull(link).send(new Ping(nowNanos));
         }
@@ -205,21 +200,17 @@ public final class LeafConnection implements LinkListener {
     @Override
     public void onMessage(Message message, int frameLength) {
         long nowNanos = context.scheduler().getNanoTime();
-        liveness.recordMessage(nowNanos);
+
         if (!handshake.isComplete()) {
             handshake.acceptAnswer(message);
             return;
         }
         switch (message) {
-            case Message.Answer answer -> {
-                liveness.recordAnswer();
-                handleAnswer(answer, nowNanos);
-            }
+            case Message.Answer answer -> handleAnswer(answer, nowNanos);
             case Ping ping
             when pingPending -> {
                 pingPending = false;
-                liveness.recordAnswer();
-                health.recordProbe(nowNanos - ping.sentNanos(), nowNanos);
+                detector.recordProbeAnswer(ping.sentNanos(), nowNanos);
             }
             case Announcement newAnnouncement -> replaceAnnouncement(newAnnouncement);
             case Withdrawal _ -> replaceAnnouncement(null);
@@ -258,7 +249,7 @@ public final class LeafConnection implements LinkListener {
         announcement = replacement;
         if (!established) {
             established = true;
-            liveness.recordAnswer();
+            detector.recordUntimedAnswer(context.scheduler().getNanoTime());
         }
     }
 
@@ -283,6 +274,7 @@ public final class LeafConnection implements LinkListener {
     // too.
     private void handleAnswer(Message.Answer answer, long nowNanos) {
         PendingRequests.Entry request = pendingRequests.getOldest(answer.requestId());
+        detector.recordAnswer(request.sentNanos, nowNanos);
         switch (answer) {
             case ScoreReply reply -> handleReply(reply, request, nowNanos);
             case Message.MissingRows missing -> handleMissingRows(missing, request);
@@ -305,7 +297,7 @@ public final class LeafConnection implements LinkListener {
                     "the reply has %d scores for signature %s, expected %d for %s",
                     reply.scores().length, reply.signatureId(), request.rowCount, expected);
         }
-        health.recordReply(nowNanos - request.sentNanos);
+
         queue.recordLatency(nowNanos - request.sentNanos);
         pendingRequests.completeOldest(request.requestId, listener -> listener.onReply(reply, expected));
         if (request.sentRows != null && reply.cacheReport() != null) {

@@ -53,7 +53,9 @@ final class Replica {
     }
 
     Health getHealth() {
-        return connection == null ? Health.DISCONNECTED : connection.getHealth();
+        return connection == null
+                ? Health.DISCONNECTED
+                : connection.getHealth(context.scheduler().getNanoTime());
     }
 
     /** Whether a connection is being opened to a leaf that is not known to be down. */
@@ -65,8 +67,9 @@ final class Replica {
      * Opens and checks the connection if it is {@code required}, and otherwise closes it once it is idle.
      *
      * @param delayFactor multiplies the delay before a reconnection
+     * @param slowLatencyNanos the latency above which the partition's other replicas are preferred
      */
-    void maintainConnection(boolean required, int delayFactor, long nowNanos) {
+    void maintainConnection(boolean required, int delayFactor, long slowLatencyNanos, long nowNanos) {
         if (connection == null) {
             if (required && nowNanos - closeNanos >= delayFactor * jitteredDelayNanos) {
                 LeafIdentity identity =
@@ -74,8 +77,9 @@ final class Replica {
                 connection = new LeafConnection(context, identity, this::handleClose);
                 context.connector().connect(endpoint.address(), connection);
             }
-        } else if (required || connection.hasPendingRequests()) {
-            connection.checkLiveness(nowNanos);
+        } else if (required || connection.getPendingCount() > 0) {
+            connection.checkLiveness(
+                    connection.getDetector().estimateLatencyNanos(nowNanos) > slowLatencyNanos, nowNanos);
         } else {
             connection.close(null);
             failing = false;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.root.scoring.RootStatus.Health;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +29,11 @@ public final class ReplicaSet {
     /** An ejection for an ordinary straggler ends sooner, and is not worth a new connection. */
     private static final long MAX_USABLE_LATENCY_NANOS = MILLISECONDS.toNanos(120);
 
+    /** Latencies below this count as equal, so that a canary's share of traffic is its share of the leaves. */
+    private static final long LATENCY_FLOOR_NANOS = MILLISECONDS.toNanos(10);
+
     private final LaneContext context;
+    private final HedgePolicy hedgePolicy;
     private final int ringOffset;
     private final int partitionHash;
     private final List<Replica> replicas = new ArrayList<>();
@@ -36,6 +41,7 @@ public final class ReplicaSet {
 
     ReplicaSet(LaneContext context, String partition, int ringOffset) {
         partitionHash = partition.hashCode();
+        hedgePolicy = context.view().getHedgePolicy(partition);
         this.context = context;
         this.ringOffset = ringOffset;
     }
@@ -49,6 +55,7 @@ public final class ReplicaSet {
     public @Nullable LeafConnection selectConnection(Predicate<LeafConnection> filter, long seed, long nowNanos) {
 
         LeafConnection best = null;
+        boolean bestSuspected = true;
         double bestCost = Double.POSITIVE_INFINITY;
         for (int index = 0; index < replicas.size(); index++) {
             LeafConnection connection = replicas.get(index).getConnection();
@@ -58,14 +65,19 @@ public final class ReplicaSet {
                     || !filter.test(connection)) {
                 continue;
             }
-            double cost = connection.estimateLatencyNanos(nowNanos) * getCostFactor(seed, index);
-            int healthOrder = best == null ? -1 : connection.getHealth().compareTo(best.getHealth());
-            if (healthOrder < 0 || (healthOrder == 0 && cost < bestCost)) {
+            double cost = computeCost(connection, nowNanos) * getCostFactor(seed, index);
+            boolean suspected = connection.getDetector().isSuspected(nowNanos);
+            if (suspected == bestSuspected ? cost < bestCost : bestSuspected) {
                 best = connection;
                 bestCost = cost;
+                bestSuspected = suspected;
             }
         }
         return best;
+    }
+
+    public HedgePolicy getHedgePolicy() {
+        return hedgePolicy;
     }
 
     /** Whether a replica is serving, but its send queue is full. */
@@ -99,13 +111,15 @@ public final class ReplicaSet {
                 .filter(replica -> replica.getStatus().health() == Health.DISCONNECTED)
                 .count();
         int delayFactor = Math.max(1, Math.ceilDiv((int) disconnectedCount, SUBSET_SIZE));
+        long slowLatencyNanos = computeSlowLatencyNanos(nowNanos);
         int usableCount = 0;
         for (Iterator<Replica> iterator = replicas.iterator(); iterator.hasNext(); ) {
             Replica replica = iterator.next();
             // A leaf that has left the registry keeps a healthy connection: the registry may be the one at fault.
             boolean isRemovable =
                     replica.getHealth() == Health.DISCONNECTED && !registeredEndpoints.contains(replica.getEndpoint());
-            replica.maintainConnection(!isRemovable && usableCount < SUBSET_SIZE, delayFactor, nowNanos);
+            replica.maintainConnection(
+                    !isRemovable && usableCount < SUBSET_SIZE, delayFactor, slowLatencyNanos, nowNanos);
             if (isRemovable) {
                 iterator.remove();
 
@@ -113,6 +127,28 @@ public final class ReplicaSet {
                 usableCount++;
             }
         }
+    }
+
+    /** The latency is squared, so that a quick replica with a few pending requests still beats an idle slow one. */
+    private static double computeCost(LeafConnection connection, long nowNanos) {
+        double latencyNanos = (double) estimateLatencyNanos(connection, nowNanos);
+        return (connection.getPendingCount() + 1) * latencyNanos * latencyNanos;
+    }
+
+    private static long estimateLatencyNanos(LeafConnection connection, long nowNanos) {
+        return Math.max(LATENCY_FLOOR_NANOS, connection.getDetector().estimateLatencyNanos(nowNanos));
+    }
+
+    /** Returns the latency above which a replica is never selected while the quickest one is idle. */
+    private long computeSlowLatencyNanos(long nowNanos) {
+        long minLatencyNanos = Long.MAX_VALUE;
+        for (Replica replica : replicas) {
+            LeafConnection connection = replica.getConnection();
+            if (connection != null && connection.getAnnouncement() != null) {
+                minLatencyNanos = Math.min(minLatencyNanos, estimateLatencyNanos(connection, nowNanos));
+            }
+        }
+        return (long) (Math.sqrt(2) * minLatencyNanos);
     }
 
     /** Partitions permute the factors differently, so that a request's leaves are not all in one zone. */
@@ -126,7 +162,8 @@ public final class ReplicaSet {
         return switch (replica.getHealth()) {
             case SERVING -> true;
             case EJECTED ->
-                requireNonNull(replica.getConnection()).estimateLatencyNanos(nowNanos) < MAX_USABLE_LATENCY_NANOS;
+                requireNonNull(replica.getConnection()).getDetector().getSilenceNanos(nowNanos)
+                        < MAX_USABLE_LATENCY_NANOS;
             case NOT_SERVING, DISCONNECTED, STANDBY -> replica.isConnecting();
         };
     }

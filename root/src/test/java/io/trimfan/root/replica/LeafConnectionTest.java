@@ -1,6 +1,7 @@
 package io.trimfan.root.replica;
 
 import static io.trimfan.root.replica.LaneFixture.SIGNATURE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,13 +61,26 @@ class LeafConnectionTest {
     @Test
     void silentLeafIsClosedAfterTimeout() {
         sendRequest(2);
-        connection.checkLiveness(Liveness.SILENCE_TIMEOUT_NANOS);
+        connection.checkLiveness(false, LeafConnection.SILENCE_TIMEOUT_NANOS);
         assertThat(listener.outcomes).isEmpty();
 
-        connection.checkLiveness(Liveness.SILENCE_TIMEOUT_NANOS + 1);
+        connection.checkLiveness(false, LeafConnection.SILENCE_TIMEOUT_NANOS + 1);
 
         assertThat(listener.outcomes).containsExactly(Reason.UNAVAILABLE);
         assertThat(lane.links.get(ADDRESS).isClosed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 3000", "true, 100"})
+    void idleConnectionGetsHeartbeat(boolean slow, long intervalMillis) {
+        sendRequest(2);
+        connection.onMessage(createReply(REQUEST_ID, SIGNATURE.getId(), 1), 0);
+        long dueNanos = lane.scheduler.getNanoTime() + MILLISECONDS.toNanos(intervalMillis) + 1;
+        connection.checkLiveness(slow, dueNanos - 1);
+        connection.checkLiveness(slow, dueNanos);
+
+        assertThat(lane.links.get(ADDRESS).getLatest(Message.Ping.class).sentNanos())
+                .isEqualTo(dueNanos);
     }
 
     private void sendRequest(int protocolVersion) {

@@ -1,5 +1,6 @@
 package io.trimfan.root.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
@@ -49,7 +50,7 @@ class ReplicaSetTest {
 
     @Test
     void ejectedReplicaIsSelectedOnlyIfNoOtherMatches() {
-        lane.connections.get("d").ejectReplica(0);
+        lane.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(50));
 
         assertThat(countSelections()).containsOnlyKeys("e", "a");
         assertThat(replicas.selectConnection(
