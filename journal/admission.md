@@ -9,7 +9,7 @@ completed no request. It also turned ejection off under overload. `AdmissionCont
 The hard part is that a saturated partition and a paused one both miss every deadline. Only late answers tell them apart, so
 each stage records those too. A constantly slow partition answers late as well, so the delay must also be growing.
 
-## Results
+## Results of the first, median-based version
 
 Simulated, with a capacity of 400 requests per second and one seed. The goodput is 99.9% complete over 10 s. Each cell is the
 worst second after the first at twice the goodput, in percent of the goodput.
@@ -68,8 +68,40 @@ Replayed delays do not depend on the load, so every refusal is a mistake. Refusa
 | This controller, before the upload stage was removed | 0 | 220 | 1,179 | 1,842 |
 | Lowest latency of the slowest stage (not adopted) | 0 | 0 | 103 | 270 |
 
-**So slow machines still cause refusals.** The second design took each stage's minimum in a window instead of its median, with one
+**So slow machines caused refusals.** The second design took each stage's minimum in a window instead of its median, with one
 baseline that follows the usual latency. But the minimum understates a queue that two replicas share: with saturated leaves and a
 40 ms deadline, as little as 31% of the goodput completed. Adding the mean latency of complete responses fixed that, and most of its
 settings refused 500 to 1,100 in the last column. Each of 13 settings failed at least two cases of `OverloadTest` and
 `SaturatedLinkTest`.
+
+## Minimum to detect, median to control
+
+The present controller keeps the median for steering the limit, where it worked, and takes the minimum only as evidence. The table has
+refusals of about 2,970 requests, as the range over four sets of recorded leaves, with one seed and the shared hedge policy. Each row
+includes those above it, except the rejected one.
+
+| Round trips multiplied by | 1 | 2 | 3 | 4 |
+| --- | ---: | ---: | ---: | ---: |
+| Median-based | 0-36 | 116-349 | 1,089-1,291 | 1,717-1,922 |
+| The minimum must grow, and only such stages steer the limit | 0 | 0-327 | 306-1,002 | 1,128-1,773 |
+| Rejected: raise the limit while all responses are complete, and require 300 ms | 0 | 0 | 0-405 | 609-934 |
+| Require 300 ms, and a base that is the usual latency instead of the lowest | 0 | 0 | 0-191 | 287-359 |
+| **Final, with the fixes below** | **0** | **0** | **0-232** | **430-808** |
+
+Most refusals had come from staying in overload, not from entering it. The longest of 43 noisy delays, each measured against its lowest
+value ever, was usually above the target, so the limit kept falling and kept refusing. **At three and four times the recorded delays there
+are still refusals.** There, every leaf is over 60 ms late at once and ever later for 300 ms, which is what a saturated link looks like.
+
+| Step | Result |
+| --- | --- |
+| Raising the limit while responses are complete | Responses wait for the same link as frames, which the root does not see. One queue fell to half of its capacity. |
+| Always observing for 300 ms | Ten times the capacity left a backlog of 4 s. A delay of 1.5 timeouts now suffices. |
+| Thresholds in proportion to any timeout | At 500 ms the second second completed 80 to 90% of the goodput. Detection now treats longer timeouts as 200 ms. |
+| Requiring growth from a queue whose frames expire | Its minimum is flat and noisy, so detection took 800 ms. An expiry now counts as growth. |
+| Taking the base from any lone request | One that overlapped with abandoned frames made the base 200 ms, and hid the queue. |
+| Letting a lone request lower the base | At three times the delays, up to 655 refusals instead of 191. |
+| Correcting every error | At 25 requests per second the limit alternated between 2 and 3, or 1 and 2. Ignoring errors below half a service time raised the mean of 8 seeds from 207 to 224 on one queue; fair queuing fell from 201 to 197. |
+| Recovery after 1 s | At 1.2 times the capacity, a second without refusals ended the overload, and detecting it again cost half a second: 392 against 440 completed. |
+
+With overload and the recorded delays together, most seconds complete 85 to 100% of the capacity. In the recording's worst seconds a
+saturated link still falls to 60%, as it did before, because the delays of all leaves then count as its queue.

@@ -36,8 +36,11 @@ of the frames were hedged, or 1.2% without the wait for a quarter. That suggests
 Two cases of `SaturatedLinkTest` began to fail, and hedges on the saturated link were the first guess. But one case sent none, and over 32
 seeds the previous rules failed them 5 and 7 times, and the new ones 4 times each. Mean completions were 1,053 and 208 before, and 1,045 and 210 after.
 
-## Leaves do not use this policy yet
+## Hedging exposed the admission controller
 
-Only the store's reads do. The version for leaves is commit c427ab1, and was taken out again. Together with the median-based admission
-controller it failed four simulation cases: seed 2675 of `RandomScheduleTest` and one replay of recorded delays had false refusals (36 in
-the replay), and two cases of `SaturatedLinkTest` completed too little. It needs a controller that does not take a slow leaf for overload.
+With the median-based admission controller, this policy failed four simulation cases and was taken out for a while. Seed 2675 of
+`RandomScheduleTest` and one replay of recorded delays had false refusals (36 in the replay), and two cases of `SaturatedLinkTest`
+completed too little. The causes were in admission, and admission.md has the fixes.
+
+An overloaded root at first sent no failovers either. With a leaf paused at twice the goodput, one second then completed 134 requests
+against a goodput of 175. A silent replica's calls now fail over under overload too.

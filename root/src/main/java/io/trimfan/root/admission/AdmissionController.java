@@ -14,30 +14,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses the excess under overload, so that the other requests finish in time. Thread-safe.
  *
- * <p>A {@link QueueMonitor} measures the queueing delay at the root's lanes, at the store, at each partition and of whole
- * responses. Overload begins when one of them is long and keeps growing. A dead stage gives no samples, a slow one a
- * constant delay, and a stalled connection too few samples to move a median, so none of those causes a refusal.
+ * <p>A {@link QueueMonitor} watches each stage: the root's lanes, the store, each partition and whole responses. The root's own
+ * link is part of the partitions' stages. Overload begins when a stage has a standing queue, which makes it a bottleneck.
  *
  * <p>Under overload, a limit applies to the total cost of the requests in progress. By Little's law, changing it by the
- * throughput times some duration changes the queueing delay by that duration, so each window moves the longest delay
- * towards its target. Overload ends when the limit has stopped refusing. See journal/admission.md.
+ * throughput times some duration changes the queueing delay by that duration, so each window moves the bottlenecks' longest
+ * delay towards its target. Other stages do not count, because no refusal would shorten their delays. Overload ends when the
+ * limit has stopped refusing. See journal/admission.md.
  */
 public final class AdmissionController {
     static final int MAX_REQUEST_COUNT = 1024;
-
-    /** The share of the timeout that the longest queueing delay must exceed for overload to begin. */
-    private static final double OVERLOAD_DELAY_SHARE = 0.5;
-
-    /** A pause or a slowdown raises the delay in at most two windows. */
-    private static final int OVERLOAD_GROWTH_COUNT = 3;
 
     /** Larger requests wait longer than the median, and a response can wait for the same link again. */
     private static final double TARGET_DELAY_SHARE = 0.22;
 
     /** The part of the error that is corrected within one request's latency. */
-    private static final double GAIN = 0.7;
+    private static final double GAIN = 0.5;
 
-    private static final long RECOVERY_NANOS = SECONDS.toNanos(1);
+    private static final long RECOVERY_NANOS = SECONDS.toNanos(2);
 
     /** A request waits for its lane to start, after its fetch, and for its partitions' two round trips. */
     private static final int LANE_WAITS_PER_REQUEST = 4;
@@ -148,48 +142,53 @@ public final class AdmissionController {
 
     @GuardedBy("this")
     private void closeWindow(long nowNanos) {
-        double timeoutNanos = window.getTimeoutNanos();
-        double targetNanos = TARGET_DELAY_SHARE * timeoutNanos;
-        double overloadNanos = OVERLOAD_DELAY_SHARE * timeoutNanos;
-        double maxDelayNanos = 0;
-        boolean growing = false;
-        double growthWeight = 0;
+        Delay delay = Delay.NONE;
+        boolean hasBottleneck = false;
         for (QueueMonitor queue :
                 Iterables.concat(List.of(laneQueue, storeQueue, responseQueue), partitionQueues.values())) {
-            Delay delay = queue.closeWindow(window, targetNanos, isOverloaded());
-            maxDelayNanos = Math.max(maxDelayNanos, delay.nanos());
-            growthWeight += delay.growthWeight();
-            // While every response is complete, a brief rise may be a random burst that will pass.
-            growing |= delay.nanos() > overloadNanos
-                    && delay.growthCount() >= OVERLOAD_GROWTH_COUNT
-                    && (window.hasIncompleteResponse() || delay.excessCount() >= 2 * OVERLOAD_GROWTH_COUNT);
+            Delay queueDelay = queue.closeWindow(window, isOverloaded());
+            if (queue.isBottleneck()) {
+                hasBottleneck = true;
+                delay = delay.max(queueDelay);
+            }
         }
-        // Successive faults of one partition can also make its few answers ever later.
-        growing &= growthWeight >= OVERLOAD_GROWTH_COUNT;
         // Hedges hide a slow replica, whose late answers then say nothing about the requests.
-        if (window.getLatencyNanos() <= overloadNanos) {
-            growing = false;
-            maxDelayNanos = Math.min(maxDelayNanos, window.getLatencyNanos());
+        if (window.getLatencyNanos() <= window.getOverloadDelayNanos()) {
+            hasBottleneck = false;
+            delay = new Delay(Math.min(delay.medianNanos(), window.getLatencyNanos()), 0);
         }
         // Without arrivals a backlog is draining, although each of its responses is later than the previous one.
-        if ((growing && window.hasArrival()) || isOverloaded()) {
+        if ((hasBottleneck && window.hasArrival()) || isOverloaded()) {
             lastRefusalNanos = isOverloaded() ? lastRefusalNanos : nowNanos;
             meanCost = window.getMeanCost();
-            costLimit = Math.max(meanCost, computeLimit(targetNanos - maxDelayNanos, maxDelayNanos > overloadNanos));
+            costLimit = Math.max(meanCost, computeLimit(delay));
         }
         window = new ResponseWindow(nowNanos);
     }
 
-    /** Returns the limit that changes the queueing delay by {@code errorNanos}. */
+    /** Returns the limit that moves {@code delay} towards its target. */
     @GuardedBy("this")
-    private double computeLimit(double errorNanos, boolean farAboveTarget) {
+    private double computeLimit(Delay delay) {
         double throughput = window.getThroughput();
-        if (farAboveTarget) {
-            // These requests started before the latest corrections, so the error is relative to what was in progress.
-            double estimate = throughput * (window.getLatencyNanos() + errorNanos);
-            return isOverloaded() ? costLimit + GAIN * Math.min(0, Math.max(0, estimate) - costLimit) : estimate;
+        double timeoutNanos = window.getTimeoutNanos();
+        double targetNanos = TARGET_DELAY_SHARE * timeoutNanos;
+        double errorNanos = targetNanos - delay.medianNanos();
+        // The limit admits whole requests, so it cannot correct less than half of one request's service time.
+        double toleranceNanos = Math.min(targetNanos, meanCost / throughput) / 2;
+        errorNanos -= Math.clamp(errorNanos, -toleranceNanos, toleranceNanos);
+
+        double estimate = throughput * Math.max(0, window.getLatencyNanos() + errorNanos);
+        if (!isOverloaded()) {
+            return estimate;
         }
-        return costLimit
-                + GAIN * throughput * errorNanos * Math.min(1, window.getLengthNanos() / window.getLatencyNanos());
+        if (delay.minNanos() > timeoutNanos / 2) {
+            // These requests started before the latest corrections, so the error is relative to what was in progress.
+            return costLimit + GAIN * Math.min(0, estimate - costLimit);
+        }
+        double feedbackNanos = window.getLatencyNanos() + Math.max(0, errorNanos);
+        double limit =
+                costLimit + GAIN * throughput * errorNanos * Math.min(1, window.getLengthNanos() / feedbackNanos);
+        // During a lull the limit is not in use, and must not grow beyond what could finish in time.
+        return Math.min(limit, Math.max(costLimit, throughput * timeoutNanos));
     }
 }

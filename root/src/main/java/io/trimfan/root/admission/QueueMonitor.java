@@ -1,35 +1,51 @@
 package io.trimfan.root.admission;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Arrays;
 
 /**
- * Measures the queueing delay of one stage that requests pass through, such as the store or a partition. That is its
- * median latency in a window, less its base latency, which it has without load. Thread-safe.
+ * Decides whether one stage that requests pass through, such as the store or a partition, gets more work than it can do, and
+ * measures its queueing delay. Thread-safe.
+ *
+ * <p>Such a stage has a <i>standing queue</i>: even its quickest answer is late, for a long time, and ever later. A slow replica
+ * or a stalled connection delays only some answers, a pause delays them briefly, a slow stage by a constant time, and a dead
+ * one gives none.
  */
 public final class QueueMonitor {
+    /** Longer than a busy host stalls a machine, and short enough that the backlog of twice the capacity drains in a second. */
+    private static final long MIN_STANDING_NANOS = MILLISECONDS.toNanos(300);
+
+    /** A delay of this many timeouts is not observed any longer, because the backlog would take seconds to drain. */
+    private static final double MAX_DELAY_TIMEOUTS = 1.5;
+
+    /** Successive faults can make a partition's few answers ever later. */
+    private static final int MIN_STANDING_SAMPLE_COUNT = 9;
+
+    /** A pause or a slowdown raises the delay in at most two windows. */
+    private static final int MIN_GROWTH_COUNT = 3;
+
     /** A smaller change of the latency, relative to the time that has passed, is noise. */
     private static final double MIN_GROWTH_RATE = 0.05;
 
     /** A queue's delay grows no faster than time passes, so a jump well above that is a fault. */
     private static final double MAX_GROWTH_RATE = 1.5;
 
-    /** How fast the base latency follows a rise on a root that is never idle: 1 ms per second. */
-    private static final double BASE_DRIFT_RATE = 0.001;
+    private static final long BASE_TIME_CONSTANT_NANOS = SECONDS.toNanos(3);
 
-    /** The median is that of a window's latest samples. */
+    /** The statistics are those of a window's latest samples. */
     private static final int MAX_SAMPLE_COUNT = 128;
-    /** With fewer samples, one late answer moves the median, so the window is only weak evidence of growth. */
-    private static final int MIN_SAMPLE_COUNT = 3;
 
-    /**
-     * The queueing delay in one window.
-     *
-     * @param excessCount the consecutive windows in which it was above its target
-     * @param growthCount the consecutive windows in which it was also growing
-     * @param growthWeight the same windows, of which those with few samples count only in part
-     */
-    record Delay(double nanos, int excessCount, int growthCount, double growthWeight) {}
+    /** The queueing delay in one window: the median and the lowest latency, less the base latency. */
+    record Delay(double medianNanos, double minNanos) {
+        static final Delay NONE = new Delay(0, 0);
+
+        Delay max(Delay other) {
+            return new Delay(Math.max(medianNanos, other.medianNanos), Math.max(minNanos, other.minNanos));
+        }
+    }
 
     /** Whether the samples are times spent waiting, so that even a constant one is a queue. */
     private final boolean measuresWait;
@@ -43,20 +59,24 @@ public final class QueueMonitor {
     @GuardedBy("this")
     private boolean hasExpiry;
 
+    /** The usual latency outside overload. NaN before the first sample. */
     @GuardedBy("this")
-    private double baseNanos = Double.POSITIVE_INFINITY;
+    private double baseNanos = Double.NaN;
 
     @GuardedBy("this")
-    private double previousNanos;
+    private double previousMinNanos;
 
     @GuardedBy("this")
-    private int excessCount;
+    private long standingNanos;
+
+    @GuardedBy("this")
+    private long standingSampleCount;
 
     @GuardedBy("this")
     private int growthCount;
 
     @GuardedBy("this")
-    private double growthWeight;
+    private boolean bottleneck;
 
     QueueMonitor(boolean measuresWait) {
         this.measuresWait = measuresWait;
@@ -73,33 +93,76 @@ public final class QueueMonitor {
         hasExpiry = true;
     }
 
-    /** {@code limited} tells that the concurrency limit applies, whose standing queue must not become the base. */
-    synchronized Delay closeWindow(ResponseWindow window, double targetNanos, boolean limited) {
+    /** Whether the stage has had a standing queue in the latest window, or at any time during the present overload. */
+    synchronized boolean isBottleneck() {
+        return bottleneck;
+    }
+
+    /** {@code limited} tells that the root is overloaded, so that the concurrency limit applies. */
+    synchronized Delay closeWindow(ResponseWindow window, boolean limited) {
+        bottleneck &= limited;
         if (sampleCount == 0) {
-            growthCount = 0;
-            excessCount = 0;
-            return new Delay(0, 0, 0, 0);
+            resetStandingQueue();
+            return Delay.NONE;
         }
         int keptCount = (int) Math.min(sampleCount, MAX_SAMPLE_COUNT);
         Arrays.sort(samples, 0, keptCount);
+        double minNanos = (double) samples[0];
         double medianNanos = (samples[(keptCount - 1) / 2] + samples[keptCount / 2]) / 2.0;
-        // A lone request met no queue, unless the stage is still answering the requests of earlier windows.
-        if (window.hasLoneRequest() && sampleCount <= window.getResponseCount() + 1) {
-            baseNanos = (double) samples[0];
+        double growthRate = (minNanos - previousMinNanos) / window.getLengthNanos();
+        baseNanos = measuresWait ? 0 : estimateBaseNanos(window, limited, minNanos, medianNanos, growthRate);
+        Delay delay = new Delay(medianNanos - baseNanos, minNanos - baseNanos);
+        if (delay.minNanos > window.getStandingDelayNanos()) {
+            bottleneck |= extendStandingQueue(window, delay, growthRate);
         } else {
-            baseNanos = Math.min(medianNanos, baseNanos + (limited ? 0 : BASE_DRIFT_RATE * window.getLengthNanos()));
+            resetStandingQueue();
         }
-        double delayNanos = measuresWait ? medianNanos : medianNanos - baseNanos;
-        double growthRate = (medianNanos - previousNanos) / window.getLengthNanos();
-        boolean growing = measuresWait || growthRate > (hasExpiry ? -MIN_GROWTH_RATE : MIN_GROWTH_RATE);
-        int previousCount = !measuresWait && growthRate > MAX_GROWTH_RATE ? 0 : growthCount;
-        excessCount = delayNanos > targetNanos ? excessCount + 1 : 0;
-        growthCount = growing && excessCount > 0 ? previousCount + 1 : 0;
-        double windowWeight = Math.min(1, (double) keptCount / MIN_SAMPLE_COUNT);
-        growthWeight = growthCount > 1 ? growthWeight + windowWeight : growthCount * windowWeight;
-        previousNanos = medianNanos;
+        previousMinNanos = minNanos;
         sampleCount = 0;
         hasExpiry = false;
-        return new Delay(delayNanos, excessCount, growthCount, growthWeight);
+        return delay;
+    }
+
+    @GuardedBy("this")
+    private double estimateBaseNanos(
+            ResponseWindow window, boolean limited, double minNanos, double medianNanos, double growthRate) {
+        if (Double.isNaN(baseNanos)) {
+            return medianNanos;
+        }
+        // A lone request met no queue, unless the stage is still working on requests that have timed out.
+        boolean hasNoBacklog = !window.hasIncompleteResponse()
+                || (!hasExpiry
+                        && Math.abs(growthRate) < MIN_GROWTH_RATE
+                        && sampleCount <= window.getResponseCount() + 1);
+        if (limited && window.hasLoneRequest() && hasNoBacklog) {
+            return Math.max(baseNanos, minNanos);
+        }
+        // Neither a growing queue nor the one that the limit maintains may become the base.
+        double errorNanos = Math.min(medianNanos - baseNanos, limited ? 0 : window.getStandingDelayNanos());
+        return baseNanos + errorNanos * Math.min(1, (double) window.getLengthNanos() / BASE_TIME_CONSTANT_NANOS);
+    }
+
+    /** Adds a window in which every answer was late, and returns whether the evidence now suffices. */
+    @GuardedBy("this")
+    private boolean extendStandingQueue(ResponseWindow window, Delay delay, double growthRate) {
+        standingNanos += window.getLengthNanos();
+        standingSampleCount += sampleCount;
+        if (!measuresWait && growthRate > MAX_GROWTH_RATE) {
+            growthCount = 1;
+        } else {
+            growthCount = measuresWait || hasExpiry || growthRate > MIN_GROWTH_RATE ? growthCount + 1 : 0;
+        }
+        return delay.minNanos > window.getOverloadDelayNanos()
+                && growthCount >= MIN_GROWTH_COUNT
+                && standingSampleCount >= MIN_STANDING_SAMPLE_COUNT
+                && (standingNanos >= MIN_STANDING_NANOS
+                        || delay.minNanos > MAX_DELAY_TIMEOUTS * window.getTimeoutNanos());
+    }
+
+    @GuardedBy("this")
+    private void resetStandingQueue() {
+        standingNanos = 0;
+        standingSampleCount = 0;
+        growthCount = 0;
     }
 }

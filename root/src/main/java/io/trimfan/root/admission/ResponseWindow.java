@@ -10,6 +10,9 @@ final class ResponseWindow {
     /** A caller with an unattainable deadline must not lower the limit for everyone else. */
     private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
 
+    /** A longer timeout does not postpone the detection of overload, whose backlog grows meanwhile. */
+    private static final long MAX_DETECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
     private final long startNanos;
     private long lengthNanos;
     private int responseCount;
@@ -80,5 +83,15 @@ final class ResponseWindow {
     /** Returns the geometric mean, which a few very long timeouts hardly change. */
     double getTimeoutNanos() {
         return Math.exp(logTimeoutSum / responseCount);
+    }
+
+    /** Returns the queueing delay above which an answer counts as late. */
+    double getStandingDelayNanos() {
+        return getOverloadDelayNanos() / 2;
+    }
+
+    /** Returns the queueing delay that a standing queue must reach for overload to begin. */
+    double getOverloadDelayNanos() {
+        return Math.min(getTimeoutNanos(), (double) MAX_DETECTION_TIMEOUT_NANOS) / 2;
     }
 }

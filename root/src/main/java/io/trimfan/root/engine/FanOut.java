@@ -173,10 +173,11 @@ final class FanOut implements PartitionCall.Listener {
             return;
         }
         scheduleCheck(Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
-        if (isDelayShared(checkNanos) || context.admission().isOverloaded()) {
+        if (isDelayShared(checkNanos)) {
             return;
         }
-        calls.forEach(call -> call.hedgeIfLate(checkNanos, input.responseDueNanos() - startNanos));
+        boolean overloaded = context.admission().isOverloaded();
+        calls.forEach(call -> call.hedgeIfLate(checkNanos, input.responseDueNanos() - startNanos, overloaded));
     }
 
     /**

@@ -160,6 +160,31 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void growingDelayIsNotOverloadWhileOneReplicaAnswersQuickly() {
+        for (int window = 0; window < 20; window++) {
+            partition.recordLatency(MILLISECONDS.toNanos(2));
+            timeOutRequests(10, 2 + 75 * window);
+            assertThat(controller.isOverloaded()).isFalse();
+        }
+    }
+
+    @Test
+    void slowPartitionDoesNotLowerTheLimitOfAnotherBottleneck() {
+        QueueMonitor slowPartition = controller.getPartitionQueue("p1");
+        slowPartition.recordLatency(MILLISECONDS.toNanos(2));
+        offerLoad(2000, 1000);
+
+        int timelyCount = 0;
+        for (int step = 0; step < 100; step++) {
+            slowPartition.recordLatency(MILLISECONDS.toNanos(80));
+            timelyCount += offerLoad(2000, 10).timelyCount;
+        }
+
+        assertThat(timelyCount).isGreaterThan(CAPACITY_PER_SECOND * 9 / 10);
+        assertThat(controller.getLimit()).isGreaterThan(10);
+    }
+
+    @Test
     void shortBurstIsNotRefused() {
         assertThat(offerLoad(80_000, 1).refusedCount).isZero();
         assertThat(offerLoad(800, 2000).refusedCount).isZero();

@@ -4,28 +4,44 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.systemtest.simulation.OpenLoopClient.Outcome;
 import io.trimfan.systemtest.simulation.SimulatedUplink.Discipline;
+import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Recorded delays do not depend on the simulated load, so no refusal could save another request. */
+/** Recorded delays do not depend on the simulated load, so refusing because of them could not save another request. */
 @ExtendWith(QuietLogs.class)
 class SlowMachineAdmissionTest {
     @AutoClose
     private final SimulatedCluster cluster = new SimulatedCluster(1, 2);
 
     @ParameterizedTest
-    @CsvSource({"0", "20", "40", "60"})
-    void recordedDelaysCauseNoRefusal(int firstLeafIndex) {
+    @CsvSource({"0, 1", "20, 1", "40, 1", "60, 1", "0, 2", "20, 2", "40, 2", "60, 2"})
+    void recordedDelaysCauseNoRefusal(int firstLeafIndex, int slowdown) {
         OpenLoopClient client = new OpenLoopClient(cluster);
         client.candidateCounts = () -> 2;
         client.limitLink(Discipline.FIFO, 100_000);
-        RecordedDelays.startReplay(cluster, firstLeafIndex, /* slowdown= */ 1);
+        RecordedDelays.startReplay(cluster, firstLeafIndex, slowdown);
 
         Outcome outcome = client.offerLoad(100, RecordedDelays.DURATION_SECONDS);
 
         assertThat(outcome.completeCount).isPositive();
         assertThat(outcome.refusedCount).isZero();
+    }
+
+    /** The store serves 200 requests per second. The leaves' delays must not lower the limit that it needs. */
+    @Test
+    void recordedDelaysDoNotLowerThroughputUnderOverload() {
+        OpenLoopClient client = new OpenLoopClient(cluster);
+        client.candidateCounts = () -> 2;
+        client.limitLink(Discipline.FIFO, 100_000);
+        cluster.store.userFetchNanos = Duration.ofMillis(5).toNanos();
+        RecordedDelays.startReplay(cluster, /* firstLeafIndex= */ 0, /* slowdown= */ 1);
+
+        client.offerLoad(400, 1);
+
+        assertThat(client.offerLoad(400, 10).completeCount).isGreaterThan(10 * 200 * 9 / 10);
     }
 }
