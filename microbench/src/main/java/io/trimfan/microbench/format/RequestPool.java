@@ -14,6 +14,8 @@ import io.trimfan.core.snapshot.ColdStartRows;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.model.Model;
+import io.trimfan.model.importer.ModelImporter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -52,6 +54,15 @@ final class RequestPool {
                 .mapToObj(index ->
                         models.getModel(index, ModelGenerator.INITIAL_VERSION).getFeatures())
                 .map(features -> GeneratedFeature.toCatalog(features).getUnionSignature())
+                .toList();
+    }
+
+    List<Model> createModels() {
+        ModelGenerator models = new ModelGenerator(dataset);
+        return IntStream.range(0, signatures.size())
+                .mapToObj(index -> models.getModel(index, ModelGenerator.INITIAL_VERSION))
+                .map(spec ->
+                        ModelImporter.importModel(spec.toArtifact(), GeneratedFeature.toCatalog(spec.getFeatures())))
                 .toList();
     }
 
