@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
@@ -55,6 +56,7 @@ public final class LeafSession implements LinkListener {
     private Scheduler.@Nullable ScheduledTask idleCheck;
     private boolean idle = true;
     private int protocolVersion;
+    private long lastScoringNanos;
     private @Nullable ServingState announcedState;
     private @Nullable Signature unionSignature;
     private @Nullable Signature signatureWithinUnion;
@@ -171,6 +173,7 @@ public final class LeafSession implements LinkListener {
         }
         Signature required = model.getSignature();
         if (unionSignature != null
+                && !request.reusesRows()
                 && unionSignature.getId().equals(request.signatureId())
                 && (required.equals(signatureWithinUnion) || unionSignature.containsAll(required))) {
             signatureWithinUnion = required;
@@ -181,23 +184,32 @@ public final class LeafSession implements LinkListener {
     }
 
     private Message scoreRequest(ScoreRequest request, LoadedModel model, Signature payloadSignature, long startNanos) {
-        MemorySegment columns = request.payload().asSegment();
-        CacheReport report = null;
-        if (request.reusesRows()) {
-            ReuseDecoder.Result result = rows.assembleColumns(payloadSignature, columns, request.rowCount());
-            report = result.report();
-            switch (result) {
-                case ReuseDecoder.Assembled assembled -> columns = assembled.payload();
-                case ReuseDecoder.MissingRows missing -> {
-                    return new MissingRows(request.requestId(), missing.rows(), report);
-                }
-            }
+        MemorySegment payload = request.payload().asSegment();
+        if (!request.reusesRows()) {
+            TiledBatch batch = model.wrapPayload(payloadSignature, payload, request.rowCount());
+            return createReply(request, model, scoreBatch(model, batch), null, startNanos);
         }
-        long scoringStartNanos = getNanoTime();
-        float[] scores = model.scorePayload(payloadSignature, columns, request.rowCount(), metrics, startNanos);
-        long endNanos = getNanoTime();
+        ReuseDecoder.Result result =
+                rows.assembleBatch(payloadSignature, payload, request.rowCount(), batch -> scoreBatch(model, batch));
+        return switch (result) {
+            case ReuseDecoder.Scored scored ->
+                createReply(request, model, scored.scores(), scored.report(), startNanos);
+            case ReuseDecoder.MissingRows missing ->
+                new MissingRows(request.requestId(), missing.rows(), missing.report());
+        };
+    }
+
+    private float[] scoreBatch(LoadedModel model, TiledBatch batch) {
+        long startNanos = getNanoTime();
+        float[] scores = model.scoreBatch(batch, metrics, startNanos);
+        lastScoringNanos = getNanoTime() - startNanos;
+        return scores;
+    }
+
+    private Message createReply(
+            ScoreRequest request, LoadedModel model, float[] scores, @Nullable CacheReport report, long startNanos) {
         ModelVersion name = model.getName();
-        metrics.recordScores(name, scores.length, endNanos - startNanos);
+        metrics.recordScores(name, scores.length, getNanoTime() - startNanos);
         return new ScoreReply(
                 request.requestId(),
                 name.model(),
@@ -205,9 +217,7 @@ public final class LeafSession implements LinkListener {
                 model.getSignature().getId(),
                 scores,
                 report,
-                protocolVersion < Message.USER_CANARY_PROTOCOL_VERSION
-                        ? 0
-                        : Ints.saturatedCast(endNanos - scoringStartNanos));
+                protocolVersion < Message.USER_CANARY_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastScoringNanos));
     }
 
     private Message rejectRequest(ScoreRequest request, RejectionReason reason) {

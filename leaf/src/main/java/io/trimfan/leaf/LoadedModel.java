@@ -5,6 +5,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.model.Model;
@@ -82,13 +83,16 @@ public final class LoadedModel {
         return compiledModel.createScorer();
     }
 
-    /** Validates and scores a payload laid out by {@code payloadSignature}, which must contain the model's. */
-    float[] scorePayload(
-            Signature payloadSignature, MemorySegment payload, int rowCount, LeafMetrics metrics, long nowNanos) {
-        ThreadScorer threadScorer = scorers.computeIfAbsent(Thread.currentThread(), _ -> new ThreadScorer());
-        ColumnBatch batch = threadScorer.selectBatch(payloadSignature);
+    /** Returns this thread's view of a payload laid out by {@code payloadSignature}, which must contain the model's. */
+    TiledBatch wrapPayload(Signature payloadSignature, MemorySegment payload, int rowCount) {
+        ColumnBatch batch = getThreadScorer().selectBatch(payloadSignature);
         batch.wrap(payload, rowCount);
-        float[] scores = new float[rowCount];
+        return batch;
+    }
+
+    float[] scoreBatch(TiledBatch batch, LeafMetrics metrics, long nowNanos) {
+        ThreadScorer threadScorer = getThreadScorer();
+        float[] scores = new float[batch.getRowCount()];
         threadScorer.scorer.scoreBatch(batch, scores);
         if (stringCounter.hasStringFeatures() && threadScorer.claimInterval(nowNanos / STRING_COUNT_INTERVAL_NANOS)) {
             stringCounter.countStrings(
@@ -97,6 +101,10 @@ public final class LoadedModel {
                             metrics.recordStrings(name, feature, stringCount, unseenCount));
         }
         return scores;
+    }
+
+    private ThreadScorer getThreadScorer() {
+        return scorers.computeIfAbsent(Thread.currentThread(), _ -> new ThreadScorer());
     }
 
     private final class ThreadScorer {

@@ -3,11 +3,13 @@ package io.trimfan.leaf;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.reuse.leaf.ReuseDecoder;
 import io.trimfan.reuse.leaf.TrimmedRowCache;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** The leaf's side of row reuse: one cache for all roots, and a decoder for each serving thread. Thread-safe. */
 public final class RowAssembler implements AutoCloseable {
@@ -24,12 +26,13 @@ public final class RowAssembler implements AutoCloseable {
         registry.gauge("trimfan.leaf.row.cache.bytes", cache, rows -> (double) rows.getCommittedSize());
     }
 
-    /** Turns a reuse payload into columns, which are valid until this thread's next call. */
-    ReuseDecoder.Result assembleColumns(Signature signature, MemorySegment payload, int rowCount) {
+    /** Passes a reuse payload's batch to {@code scorer}, unless rows are missing. */
+    ReuseDecoder.Result assembleBatch(
+            Signature signature, MemorySegment payload, int rowCount, Function<TiledBatch, float[]> scorer) {
         ReuseDecoder decoder = decoders.computeIfAbsent(Thread.currentThread(), _ -> new ReuseDecoder(cache));
-        ReuseDecoder.Result result = decoder.decodePayload(signature, payload, rowCount);
-        if (result instanceof ReuseDecoder.Assembled assembled) {
-            reusedRows.increment(assembled.reusedRowCount());
+        ReuseDecoder.Result result = decoder.decodePayload(signature, payload, rowCount, scorer);
+        if (result instanceof ReuseDecoder.Scored scored) {
+            reusedRows.increment(scored.reusedRowCount());
         } else {
             incompleteFrames.increment();
         }

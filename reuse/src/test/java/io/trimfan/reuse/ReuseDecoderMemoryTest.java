@@ -58,7 +58,7 @@ class ReuseDecoderMemoryTest {
         long startHeapBytes = THREADS.getCurrentThreadAllocatedBytes();
         long startDirectBytes = getDirectBytes();
 
-        ReuseDecoder.Result result = decoder.decodePayload(SIGNATURE, payload, rowCount);
+        ReuseDecoder.Result result = decoder.decodePayload(SIGNATURE, payload, rowCount, ReuseLink::loadTiles);
 
         assertThat(THREADS.getCurrentThreadAllocatedBytes() - startHeapBytes).isLessThan(16 << 20);
         assertThat(getDirectBytes() - startDirectBytes).isLessThan(16 << 20);
@@ -71,16 +71,16 @@ class ReuseDecoderMemoryTest {
         MemorySegment payload = createPayload(rowCount, 0);
         long startBytes = measureLiveBytes();
 
-        long assembledSize = decodePayload(payload, rowCount).payload().byteSize();
+        assertThat(decodePayload(payload, rowCount).reusedRowCount()).isEqualTo(rowCount);
 
-        assertThat(assembledSize).isEqualTo((long) rowCount * EMBEDDING.getValueSize());
+        long assembledSize = (long) rowCount * EMBEDDING.getValueSize();
         // A cleaner thread frees direct memory some time after the collection.
         await().until(() -> measureLiveBytes() - startBytes < assembledSize / 2);
         assertThat(decodePayload(createPayload(3, 0), 3).reusedRowCount()).isEqualTo(3);
     }
 
-    private ReuseDecoder.Assembled decodePayload(MemorySegment payload, int rowCount) {
-        return (ReuseDecoder.Assembled) decoder.decodePayload(SIGNATURE, payload, rowCount);
+    private ReuseDecoder.Scored decodePayload(MemorySegment payload, int rowCount) {
+        return (ReuseDecoder.Scored) decoder.decodePayload(SIGNATURE, payload, rowCount, ReuseLink::loadTiles);
     }
 
     /** No row is inline. The last {@code missingRowCount} rows are not cached, and the others are entity 0. */

@@ -1,9 +1,10 @@
 package io.trimfan.reuse;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
 import io.trimfan.core.snapshot.Projector;
@@ -15,11 +16,15 @@ import io.trimfan.reuse.root.ReuseEncoder;
 import io.trimfan.reuse.root.ReusePayload;
 import io.trimfan.reuse.root.SentRows;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** One root thread connected to one leaf thread. */
 final class ReuseLink {
+    private static final float[] NO_SCORES = {};
+
     final ReuseDecoder decoder;
     final CacheMirrors mirrors;
     private final Projector projector = new Projector();
@@ -55,6 +60,14 @@ final class ReuseLink {
         return bytes;
     }
 
+    /** A scorer that loads every tile, and reads none. */
+    static float[] loadTiles(TiledBatch batch) {
+        for (int row = 0; row < batch.getRowCount(); ) {
+            row += batch.loadTile(row, ColumnTile.MAX_ROW_COUNT).getRowCount();
+        }
+        return NO_SCORES;
+    }
+
     ReusePayload preparePayload(FeatureSnapshot snapshot, Signature signature) {
         return encoder.preparePayload(projector.project(snapshot, signature));
     }
@@ -78,16 +91,22 @@ final class ReuseLink {
                 getMirror(signature).recordFrame(payload.getKeys(), findUnknownRows(snapshot, signature), inlineRows);
         byte[] bytes = writePayload(payload, inlineRows, sent.position());
         Projection plain = projector.project(snapshot, signature);
+        List<byte[]> assembled = new ArrayList<>();
         ReuseDecoder.Result result =
-                decoder.decodePayload(signature, MemorySegment.ofArray(bytes), plain.getRowCount());
+                decoder.decodePayload(signature, MemorySegment.ofArray(bytes), plain.getRowCount(), batch -> {
+                    assembled.add(TileReader.rebuildPayload(batch, batch.getPreferredTileRowCount()));
+                    assembled.add(TileReader.rebuildPayload(batch, ColumnTile.MAX_ROW_COUNT));
+                    return new float[0];
+                });
         BitSet missingRows = new BitSet();
-        if (result instanceof ReuseDecoder.Assembled assembled) {
+        if (result instanceof ReuseDecoder.Scored) {
             byte[] expected = new byte[plain.getPayloadSize()];
             plain.writePayload(MemorySegment.ofArray(expected));
-            assertThat(Arrays.mismatch(assembled.payload().toArray(JAVA_BYTE), expected))
-                    .as("first offset that differs from the plain payload")
-                    .isEqualTo(-1);
+            assertThat(assembled.stream().map(actual -> Arrays.mismatch(actual, expected)))
+                    .as("first offset that differs from the plain payload, at each tile size")
+                    .containsExactly(-1, -1);
         } else {
+            assertThat(assembled).isEmpty();
             missingRows = ((ReuseDecoder.MissingRows) result).rows();
             assertThat(missingRows.isEmpty() || missingRows.intersects(inlineRows))
                     .isFalse();

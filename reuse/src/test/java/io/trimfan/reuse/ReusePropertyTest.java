@@ -3,6 +3,7 @@ package io.trimfan.reuse;
 import static io.trimfan.core.testing.FeatureArbitraries.selectSignature;
 import static io.trimfan.reuse.ReuseLink.selectAll;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.within;
 
 import io.trimfan.core.TrimfanException;
@@ -97,15 +98,15 @@ class ReusePropertyTest implements FeatureProviders {
                 byte[] valid = ReuseLink.writePayload(payload, selectAll(attempt % 2 == 0 ? 5 : 2), 0);
                 MemorySegment corrupt = MemorySegment.ofArray(Mutations.mutateBytes(valid, random));
                 int rowCount = random.nextInt(8) == 0 ? random.nextInt(-1, 10) : 5;
-                ReuseDecoder.Result result;
                 try {
-                    result = link.decoder.decodePayload(signature, corrupt, rowCount);
+                    ReuseDecoder.Result _ = link.decoder.decodePayload(signature, corrupt, rowCount, tiles -> {
+                        byte[] assembled = TileReader.rebuildPayload(tiles, Long.SIZE);
+                        assertThatCode(() -> batch.wrap(MemorySegment.ofArray(assembled), rowCount))
+                                .doesNotThrowAnyException();
+                        return new float[0];
+                    });
                 } catch (TrimfanException e) {
                     refusedCount++;
-                    continue;
-                }
-                if (result instanceof ReuseDecoder.Assembled assembled) {
-                    batch.wrap(assembled.payload(), rowCount);
                 }
             }
             assertThat(refusedCount).isBetween(1, 199);

@@ -105,7 +105,7 @@ class TrimmedRowCacheTest {
             MemorySegment payload = MemorySegment.ofArray(
                     ReuseLink.writePayload(largeLink.preparePayload(repeated, SIGNATURE), NO_ROWS, 0));
 
-            assertThatThrownBy(() -> largeLink.decoder.decodePayload(SIGNATURE, payload, 1_000))
+            assertThatThrownBy(() -> largeLink.decoder.decodePayload(SIGNATURE, payload, 1_000, ReuseLink::loadTiles))
                     .isInstanceOf(TrimfanException.class)
                     .hasMessageContaining("above the limit");
         }
@@ -132,6 +132,31 @@ class TrimmedRowCacheTest {
                 .sum();
 
         assertThat(assembledCount).isGreaterThan(1_000);
+    }
+
+    @Test
+    void rowsStayInPlaceWhileTheyAreScored() {
+        FeatureSnapshot scored = createRange(0, 50);
+        link.sendRows(scored, SIGNATURE, selectAll(50));
+        MemorySegment payload =
+                MemorySegment.ofArray(ReuseLink.writePayload(link.preparePayload(scored, SIGNATURE), NO_ROWS, 0));
+        ReuseLink otherLink = new ReuseLink(cache);
+        FeatureSnapshot others = createRange(50, 5_000);
+
+        ReuseDecoder.Result result = link.decoder.decodePayload(SIGNATURE, payload, 50, batch -> {
+            byte[] expected = TileReader.rebuildPayload(batch, Long.SIZE);
+            assertThat(otherLink
+                            .sendRows(others, SIGNATURE, selectAll(4_950))
+                            .report()
+                            .storedAllRows())
+                    .isFalse();
+            assertThat(TileReader.rebuildPayload(batch, Long.SIZE)).isEqualTo(expected);
+            return new float[0];
+        });
+
+        assertThat(result).isInstanceOf(ReuseDecoder.Scored.class);
+        otherLink.sendRows(others, SIGNATURE, selectAll(4_950));
+        assertThat(findMissingRows(scored, SIGNATURE)).hasSize(50);
     }
 
     @Test
@@ -204,12 +229,12 @@ class TrimmedRowCacheTest {
     void warmUpRequestsAreHitsMissesAndACollision() {
         List<Class<?>> outcomes = ReuseWarmUp.createRequests(SIGNATURE).stream()
                 .<Class<?>>map(request -> link.decoder
-                        .decodePayload(SIGNATURE, request.payload(), request.rowCount())
+                        .decodePayload(SIGNATURE, request.payload(), request.rowCount(), ReuseLink::loadTiles)
                         .getClass())
                 .toList();
 
         assertThat(outcomes)
-                .startsWith(ReuseDecoder.Assembled.class, ReuseDecoder.MissingRows.class, ReuseDecoder.Assembled.class)
+                .startsWith(ReuseDecoder.Scored.class, ReuseDecoder.MissingRows.class, ReuseDecoder.Scored.class)
                 .endsWith(ReuseDecoder.MissingRows.class);
     }
 

@@ -26,7 +26,7 @@ import java.util.Objects;
  *
  * <p>Every {@code featureIndex} is an index into the model's signature, so a scorer cannot reach other columns.
  */
-public final class ColumnBatch {
+public final class ColumnBatch implements TiledBatch {
     public static final int MAX_ROW_COUNT = 1 << 20;
 
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
@@ -41,6 +41,7 @@ public final class ColumnBatch {
     private final int[] columnByFeature;
     private final PresenceCount payloadPresence;
     private final PresenceCount modelPresence;
+    private final PayloadTiler tiler;
 
     // Indexed by payload column. Primitive arrays, because wrap runs with cold CPU caches.
     private final byte[] flags;
@@ -56,6 +57,11 @@ public final class ColumnBatch {
 
     /** Fails with {@code FAILED_PRECONDITION} unless {@code payloadSignature} contains {@code modelSignature}. */
     public ColumnBatch(Signature payloadSignature, Signature modelSignature) {
+        this(payloadSignature, modelSignature, new ColumnTile(modelSignature));
+    }
+
+    /** Creates a batch that loads its features into {@code tile}, and leaves the tile's other features to the caller. */
+    public ColumnBatch(Signature payloadSignature, Signature modelSignature, ColumnTile tile) {
         this.payloadSignature = payloadSignature;
         this.modelSignature = modelSignature;
         List<Feature> columns = payloadSignature.getFeatures();
@@ -77,6 +83,7 @@ public final class ColumnBatch {
                     | (feature.scope().isPerCandidate() ? PER_CANDIDATE : 0)
                     | (modelSignature.indexOf(feature.name()) >= 0 ? READ_BY_MODEL : 0));
         }
+        tiler = new PayloadTiler(this, tile);
     }
 
     /**
@@ -133,7 +140,7 @@ public final class ColumnBatch {
         rowCount = newRowCount;
     }
 
-    /** Returns the model's signature, which feature indexes refer to. */
+    @Override
     public Signature getSignature() {
         return modelSignature;
     }
@@ -142,9 +149,19 @@ public final class ColumnBatch {
         return segment;
     }
 
-    /** Returns the number of candidates. */
+    @Override
     public int getRowCount() {
         return rowCount;
+    }
+
+    @Override
+    public int getPreferredTileRowCount() {
+        return ColumnTile.MAX_ROW_COUNT;
+    }
+
+    @Override
+    public ColumnTile loadTile(int firstRow, int maxRowCount) {
+        return tiler.loadTile(firstRow, maxRowCount);
     }
 
     /** Returns the size that the payload would have with the model's features only. */
@@ -186,13 +203,8 @@ public final class ColumnBatch {
         return mask & getPresenceBits(firstBits[column] + (long) wordIndex * Long.SIZE);
     }
 
-    /** Returns the presence bits of all nullable columns, then at least one arbitrary word. Do not modify it. */
-    public long[] getPresenceWords() {
-        return presenceWords;
-    }
-
-    /** Returns the index in {@link #getPresenceWords} of a nullable column's first bit. */
-    public long getFirstPresenceBit(int featureIndex) {
+    /** Returns the index in the payload of a nullable column's first presence bit. */
+    long getFirstPresenceBit(int featureIndex) {
         return firstBits[columnByFeature[featureIndex]];
     }
 
@@ -257,7 +269,7 @@ public final class ColumnBatch {
         return (int) size;
     }
 
-    private int countPresent(long fromBit, long toBit) {
+    int countPresent(long fromBit, long toBit) {
         int firstWord = (int) (fromBit >>> 6);
         int lastWord = (int) (toBit >>> 6);
         int count = Long.bitCount(presenceWords[lastWord] & ((1L << toBit) - 1))

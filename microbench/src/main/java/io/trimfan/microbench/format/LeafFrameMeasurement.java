@@ -7,6 +7,7 @@ import com.sun.management.ThreadMXBean;
 import io.trimfan.core.Prefetch;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.Projection;
@@ -119,7 +120,6 @@ public final class LeafFrameMeasurement {
         private final BatchScorer scorer;
         private final BatchScorer plainScorer;
         private final ColumnBatch batch;
-        private final ColumnBatch reuseBatch;
         private final ReuseDecoder decoder = new ReuseDecoder(new TrimmedRowCache(256 << 20, 1));
         private final float[] reuseScores = new float[rowCount];
         private final float[] plainScores = new float[rowCount];
@@ -135,7 +135,6 @@ public final class LeafFrameMeasurement {
             scorer = compiled.createScorer();
             plainScorer = CompiledModel.compile(model).createScorer();
             batch = new ColumnBatch(signature, signature);
-            reuseBatch = new ColumnBatch(signature, signature);
         }
 
         void measureFrames(FeatureSnapshot snapshot, BitSet inlineRows, int sample) {
@@ -153,16 +152,17 @@ public final class LeafFrameMeasurement {
             payload = receivePayload(encoded.getSize(inlineRows));
             long startBytes = THREADS.getCurrentThreadAllocatedBytes();
             startNanos = System.nanoTime();
-            scoreReusePayload(payload);
+            ReuseDecoder.Result result = decoder.decodePayload(signature, payload, rowCount, this::scoreBatch);
             reuseNanos[sample] = System.nanoTime() - startNanos;
             allocatedBytes[sample] = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
-            checkState(Arrays.equals(reuseScores, plainScores), "a reuse frame and a plain frame differ in scores");
+            checkState(
+                    result instanceof ReuseDecoder.Scored && Arrays.equals(reuseScores, plainScores),
+                    "a reuse frame and a plain frame differ in scores");
         }
 
-        private void scoreReusePayload(MemorySegment payload) {
-            reuseBatch.wrap(
-                    ((ReuseDecoder.Assembled) decoder.decodePayload(signature, payload, rowCount)).payload(), rowCount);
-            scorer.scoreBatch(reuseBatch, reuseScores);
+        private float[] scoreBatch(TiledBatch cachedBatch) {
+            scorer.scoreBatch(cachedBatch, reuseScores);
+            return reuseScores;
         }
     }
 }

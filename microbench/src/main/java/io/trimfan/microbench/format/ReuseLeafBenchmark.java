@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.Projector;
@@ -22,7 +23,7 @@ import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.TearDown;
 
 /**
- * A leaf's time to turn one reuse payload of 900 rows into the plain one, with 3% of the rows inline. Cached rows come from
+ * A leaf's time to turn one reuse payload of 900 rows into columns, with 3% of the rows inline. Cached rows come from
  * DRAM. {@link PackedRowCache} is the layout that lost.
  */
 @SuppressWarnings("NullAway.Init") // JMH initializes the fields.
@@ -90,8 +91,11 @@ public class ReuseLeafBenchmark extends ColdCacheBenchmark {
 
     @Benchmark
     @CanIgnoreReturnValue
-    public ReuseDecoder.Assembled decodeConvertedRows() {
-        return (ReuseDecoder.Assembled) decoder.decodePayload(signature, payload, ROW_COUNT);
+    public ReuseDecoder.Scored decodeConvertedRows() {
+        return (ReuseDecoder.Scored) decoder.decodePayload(signature, payload, ROW_COUNT, batch -> {
+            batch.loadTile(0, ColumnTile.MAX_ROW_COUNT);
+            return new float[0];
+        });
     }
 
     /** Leaves out the index, the digest, insertions and the shared columns, which the other benchmark includes. */

@@ -1,5 +1,6 @@
 package io.trimfan.model.vector;
 
+import io.trimfan.core.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -25,7 +26,7 @@ final class BitmapIndex {
 
     BitmapIndex(IndexTrees trees) {
         this.trees = trees;
-        bitsets = NativeSegments.allocateAligned((long) trees.bitsetCount * BITSET_SIZE);
+        bitsets = NativeMemory.allocateAligned((long) trees.bitsetCount * BITSET_SIZE);
         words = new long
                 [Arrays.stream(trees.bins)
                         .mapToInt(BitmapIndex::countWords)
@@ -37,7 +38,7 @@ final class BitmapIndex {
         return bitsets;
     }
 
-    void indexTile(RowTile tile) {
+    void indexTile(TileInputs tile) {
         for (int inputIndex = 0; inputIndex < trees.inputs.length; inputIndex++) {
             InputColumn input = trees.inputs[inputIndex];
             InputBins inputBins = trees.bins[inputIndex];
@@ -67,7 +68,7 @@ final class BitmapIndex {
         int firstHighWord = (inputBins.getHighBitset(0) - firstBitset) * WORD_COUNT;
         includeGreaterDigits(0, firstHighWord);
         includeGreaterDigits(firstHighWord, wordCount);
-        MemorySegment.copy(words, 0, bitsets, Elements.LONG, (long) firstBitset * BITSET_SIZE, wordCount);
+        MemorySegment.copy(words, 0, bitsets, NativeMemory.LONG, (long) firstBitset * BITSET_SIZE, wordCount);
     }
 
     private void addRows(InputBins inputBins, int bin, int word, long rowBits) {

@@ -15,10 +15,9 @@ final class Bitsets {
         return (difference ^ ((bound ^ value) & (difference ^ bound))) >>> 63;
     }
 
-    /** Returns a word of the bitset that starts at {@code firstBit}. It also reads the following array element. */
-    static long readWord(long[] words, long firstBit, int word) {
-        int index = (int) (firstBit >>> 6) + word;
-        int shift = (int) firstBit;
-        return (words[index] >>> shift) | ((words[index + 1] << 1) << ~shift);
+    /** Returns the 64 bits from {@code firstBit}. It also reads the following array element. */
+    static long readWord(long[] words, int firstBit) {
+        int index = firstBit >>> 6;
+        return (words[index] >>> firstBit) | ((words[index + 1] << 1) << ~firstBit);
     }
 }

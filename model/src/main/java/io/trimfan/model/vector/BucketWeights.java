@@ -1,6 +1,6 @@
 package io.trimfan.model.vector;
 
-import java.lang.foreign.MemorySegment;
+import io.trimfan.core.NativeMemory;
 
 /** The weights of an ID list, indexed by {@code floorMod(id, bucketCount)} without a division or a branch. */
 final class BucketWeights {
@@ -13,13 +13,13 @@ final class BucketWeights {
         reciprocal = Long.divideUnsigned(-1L, weights.length);
     }
 
-    /** Returns {@code initialSum} plus the weights of the {@code length} IDs at {@code offset}, added in order. */
-    float addList(MemorySegment payload, long offset, int length, float initialSum) {
+    /** Returns {@code initialSum} plus the weights of the {@code length} IDs at {@code address}, added in order. */
+    float addList(long address, int length, float initialSum) {
         float sum = initialSum;
         // With != this is not a counted loop for C2, whose pre-loop and post-loop would cost more than a few IDs do.
-        long endOffset = offset + (long) length * Long.BYTES;
-        for (long idOffset = offset; idOffset != endOffset; idOffset += Long.BYTES) {
-            sum += getWeight(payload.get(Elements.LONG, idOffset));
+        long endAddress = address + (long) length * Long.BYTES;
+        for (long idAddress = address; idAddress != endAddress; idAddress += Long.BYTES) {
+            sum += getWeight(NativeMemory.ALL.get(NativeMemory.LONG, idAddress));
         }
         return sum;
     }

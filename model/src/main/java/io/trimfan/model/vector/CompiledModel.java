@@ -8,6 +8,7 @@ import io.trimfan.model.LinearModel;
 import io.trimfan.model.Model;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.Precision;
+import java.lang.ref.Reference;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -33,9 +34,9 @@ public final class CompiledModel {
     public static CompiledModel compile(Model model) {
         return switch (model) {
             case LinearModel linear -> {
-                LinearTerm[] terms = LinearTerm.compileTerms(linear);
+                LinearColumns columns = new LinearColumns(linear);
                 Variant variant =
-                        new Variant(() -> new LinearScorer(terms, linear.bias(), linear.link()), WarmUp.LINEAR);
+                        new Variant(() -> new LinearScorer(columns, linear.bias(), linear.link()), WarmUp.LINEAR);
                 yield new CompiledModel(model, List.of(variant));
             }
             case TreeEnsemble ensemble -> {
@@ -72,7 +73,12 @@ public final class CompiledModel {
                     scores.length >= rowCount, "scores has length=%s, expected at least %s", scores.length, rowCount);
             if (rowCount > 0) {
                 int floorLog2 = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rowCount);
-                scorers[Math.min(floorLog2, scorers.length - 1)].scoreBatch(batch, scores);
+                try {
+                    scorers[Math.min(floorLog2, scorers.length - 1)].scoreBatch(batch, scores);
+                } finally {
+                    // Scorers hold only addresses, which do not keep the batch's memory allocated.
+                    Reference.reachabilityFence(batch);
+                }
             }
         };
     }

@@ -3,6 +3,7 @@ package io.trimfan.model.vector;
 import static io.trimfan.model.vector.BitmapIndex.BITSET_SIZE;
 import static io.trimfan.model.vector.BitmapIndex.MAX_ROW_COUNT;
 
+import io.trimfan.core.NativeMemory;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.Precision;
 import java.lang.foreign.MemorySegment;
@@ -17,7 +18,7 @@ final class IndexTreeScorer extends TreeScorer {
     private final IndexTrees.Program[] programs;
     private final BitmapIndex index;
     private final MemorySegment rowSets;
-    private final MemorySegment planes = NativeSegments.allocateAligned((long) Integer.SIZE * BITSET_SIZE);
+    private final MemorySegment planes = NativeMemory.allocateAligned((long) Integer.SIZE * BITSET_SIZE);
     private final int[] setByPosition = new int[MAX_ROW_COUNT];
 
     IndexTreeScorer(TreeEnsemble ensemble, IndexTrees trees) {
@@ -28,7 +29,7 @@ final class IndexTreeScorer extends TreeScorer {
                 .mapToInt(program -> program.leafValueBySet.length)
                 .max()
                 .orElse(1);
-        rowSets = NativeSegments.allocateAligned((long) maxSetCount * BITSET_SIZE);
+        rowSets = NativeMemory.allocateAligned((long) maxSetCount * BITSET_SIZE);
         // Folding returns all rows to set 0 after each tree.
         rowSets.asSlice(0, BITSET_SIZE).fill((byte) -1);
     }

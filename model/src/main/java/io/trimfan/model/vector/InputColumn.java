@@ -1,5 +1,6 @@
 package io.trimfan.model.vector;
 
+import io.trimfan.core.NativeMemory;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.ElementCodec;
@@ -7,11 +8,10 @@ import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeInput;
-import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link TreeInput} with everything that is needed to decode it from a payload.
+ * A {@link TreeInput} with everything that is needed to decode it from a tile.
  *
  * @param stringIndex the index among the ensemble's string inputs, or -1 for a numeric input
  * @param dictionary null for a numeric input
@@ -70,9 +70,9 @@ record InputColumn(
                 : encoding.encodeLong(bits, precision);
     }
 
-    /** Returns the decoded numeric element that is {@code index} elements after {@code offset}. */
-    double readValue(MemorySegment segment, long offset, int index) {
+    /** Returns the decoded numeric element that is {@code index} elements after {@code address}. */
+    double readValue(long address, int index) {
         int byteWidth = type.getByteWidth();
-        return decodeBits(Elements.readBits(segment, offset + (long) index * byteWidth, byteWidth));
+        return decodeBits(NativeMemory.getElement(address + (long) index * byteWidth, byteWidth));
     }
 }

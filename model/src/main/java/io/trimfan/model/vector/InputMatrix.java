@@ -57,7 +57,7 @@ final class InputMatrix {
         Arrays.fill(values, NEGATIVE_INFINITY_OFFSET, COLUMN_STRIDE, Double.NEGATIVE_INFINITY);
     }
 
-    void decodeTile(RowTile tile) {
+    void decodeTile(TileInputs tile) {
         for (int inputIndex = 0; inputIndex < layout.inputs.length; inputIndex++) {
             InputColumn input = layout.inputs[inputIndex];
             if (layout.missingLeftOffsets[inputIndex] != 0) {
@@ -85,7 +85,7 @@ final class InputMatrix {
         return getExactValue(layout.missingLeftOffsets[inputIndex], row);
     }
 
-    private void decodeColumn(RowTile tile, InputColumn input, int columnOffset, double missingValue) {
+    private void decodeColumn(TileInputs tile, InputColumn input, int columnOffset, double missingValue) {
         int decodedEnd = columnOffset + tile.decodeColumn(input, values, columnOffset);
         for (int index = columnOffset; index < decodedEnd; index++) {
             values[index] = encodeValue(values[index], missingValue);

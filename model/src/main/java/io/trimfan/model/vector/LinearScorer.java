@@ -1,129 +1,161 @@
 package io.trimfan.model.vector;
 
-import io.trimfan.core.column.ColumnBatch;
+import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.FLOAT;
+
+import io.trimfan.core.NativeMemory;
+import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.Link;
 import java.lang.foreign.MemorySegment;
 
 /**
  * Scores a linear model one column at a time, with one row per lane, so each row's additions keep the reference order.
- * User and context terms come first in that order, and are summed once for all rows.
+ * User and context columns come first in that order, and are summed once for all rows. One kernel call adds a run of
+ * columns of the same type, so that small tiles cost no more per row than large ones.
  */
 final class LinearScorer implements BatchScorer {
-    private final LinearTerm[] terms;
+    private static final int FLOATS_SIZE = ColumnTile.MAX_ROW_COUNT * Float.BYTES + ColumnTile.PADDING_SIZE;
+
+    private final LinearColumns columns;
     private final float bias;
     private final Link link;
+    private final MemorySegment sums = NativeMemory.allocateAligned(FLOATS_SIZE);
+    private final MemorySegment convertedValues = NativeMemory.allocateAligned(FLOATS_SIZE);
 
-    private final PaddedColumn paddedColumn = new PaddedColumn();
-    private final PaddedColumn paddedPresence = new PaddedColumn();
+    // By candidate or pair column, in the current tile.
+    private final long[] addresses;
+    private final long[] presenceBitAddresses;
 
-    private MemorySegment sums = NativeSegments.allocateAligned(PaddedColumn.INITIAL_SIZE);
-    private MemorySegment convertedValues = NativeSegments.allocateAligned(PaddedColumn.INITIAL_SIZE);
+    private final long[] convertedAddress = new long[1];
+    private final float[] unitWeight = {1};
 
-    LinearScorer(LinearTerm[] terms, float bias, Link link) {
-        this.terms = terms;
+    LinearScorer(LinearColumns columns, float bias, Link link) {
+        this.columns = columns;
         this.bias = bias;
         this.link = link;
+        addresses = new long[columns.weights.length];
+        presenceBitAddresses = new long[columns.weights.length];
     }
 
     @Override
-    public void scoreBatch(ColumnBatch batch, float[] scores) {
-        int rowCount = batch.getRowCount();
-        if (sums.byteSize() < getPaddedSize(rowCount, ValueType.FLOAT32)) {
-            sums = NativeSegments.allocateAligned(getPaddedSize(rowCount, ValueType.FLOAT32) * 2);
-            convertedValues = NativeSegments.allocateAligned(sums.byteSize());
+    public void scoreBatch(TiledBatch batch, float[] scores) {
+        float requestSum = 0;
+        for (int firstRow = 0; firstRow < batch.getRowCount(); ) {
+            ColumnTile tile = batch.loadTile(firstRow, batch.getPreferredTileRowCount());
+            if (firstRow == 0) {
+                requestSum = sumRequestTerms(tile);
+            }
+            ScalarKernels.fillFloats(sums.address(), tile.getRowCount(), requestSum);
+            addColumns(tile);
+            writeScores(scores, firstRow, tile.getRowCount());
+            firstRow += tile.getRowCount();
         }
-        float requestSum = bias;
-        int termIndex = 0;
-        for (; termIndex < terms.length && !terms[termIndex].perCandidate; termIndex++) {
-            requestSum = addRequestTerm(batch, terms[termIndex], requestSum);
-        }
-        ScalarKernels.fillFloats(sums, rowCount, requestSum);
-        for (; termIndex < terms.length; termIndex++) {
-            addCandidateTerm(batch, terms[termIndex]);
-        }
-        writeScores(scores, rowCount);
     }
 
-    private static float addRequestTerm(ColumnBatch batch, LinearTerm term, float initialSum) {
-        boolean isNull = batch.getValueCount(term.featureIndex) == 0;
-        long offset = batch.getValueOffset(term.featureIndex);
-        if (term.bucketWeights != null) {
-            if (isNull) {
-                return initialSum + term.nullValue;
-            }
-            int length = batch.getSegment().get(Elements.INT, offset);
-            return term.bucketWeights.addList(
-                    batch.getSegment(), batch.getFirstElementOffset(term.featureIndex), length, initialSum);
-        }
-        float sum = initialSum;
-        for (float weight : term.weights) {
-            sum += weight * (isNull ? term.nullValue : Elements.readFloat(batch.getSegment(), offset, term.type));
-            offset += term.type.getByteWidth();
+    private float sumRequestTerms(ColumnTile tile) {
+        float sum = bias;
+        for (LinearTerm term : columns.requestTerms) {
+            sum = addRequestTerm(tile, term, sum);
         }
         return sum;
     }
 
-    private void addCandidateTerm(ColumnBatch batch, LinearTerm term) {
+    private static float addRequestTerm(ColumnTile tile, LinearTerm term, float initialSum) {
+        boolean isNull = tile.getValueCount(term.featureIndex) == 0;
         if (term.bucketWeights != null) {
-            ScalarKernels.addLists(batch, term, term.bucketWeights, sums);
+            return isNull
+                    ? initialSum + term.nullValue
+                    : term.bucketWeights.addList(
+                            tile.getListAddress(term.featureIndex, 0),
+                            tile.getListLength(term.featureIndex, 0),
+                            initialSum);
+        }
+        float sum = initialSum;
+        long address = tile.getElementAddress(term.featureIndex, 0);
+        for (float weight : term.weights) {
+            sum += weight * (isNull ? term.nullValue : Elements.readFloat(address, term.type));
+            address += term.type.getByteWidth();
+        }
+        return sum;
+    }
+
+    private void addColumns(ColumnTile tile) {
+        int firstColumn = 0;
+        boolean runHasNulls = false;
+        for (int column = 0; column < addresses.length; column++) {
+            int featureIndex = columns.featureIndexes[column];
+            addresses[column] = tile.getElementAddress(featureIndex, columns.elementIndexes[column]);
+            presenceBitAddresses[column] = tile.getPresenceBitAddress(featureIndex);
+            boolean hasNulls = tile.getValueCount(featureIndex) < tile.getRowCount();
+            if (hasNulls != runHasNulls || columns.types[column] != columns.types[firstColumn]) {
+                addRun(tile, firstColumn, column, runHasNulls);
+                firstColumn = column;
+                runHasNulls = hasNulls;
+            }
+        }
+        addRun(tile, firstColumn, addresses.length, runHasNulls);
+    }
+
+    private void addRun(ColumnTile tile, int fromColumn, int toColumn, boolean hasNulls) {
+        if (fromColumn == toColumn) {
             return;
         }
-        int valueCount = batch.getValueCount(term.featureIndex);
-        long offset = batch.getValueOffset(term.featureIndex);
-        for (float weight : term.weights) {
-            if (valueCount == batch.getRowCount()) {
-                addColumn(batch.getSegment(), offset, term.type, weight, sums, valueCount);
-            } else {
-                addColumnWithNulls(batch, term, offset, weight);
+        ValueType type = columns.types[fromColumn];
+        if (type == null) {
+            for (int column = fromColumn; column < toColumn; column++) {
+                ScalarKernels.addLists(tile, columns.terms[column], sums.address());
             }
-            offset += (long) valueCount * term.type.getByteWidth();
+        } else if (!hasNulls) {
+            addValues(type, addresses, columns.weights, fromColumn, toColumn, sums, tile.getRowCount());
+        } else if (type == ValueType.FLOAT32) {
+            addNullableFloats(fromColumn, toColumn, tile.getRowCount());
+        } else {
+            for (int column = fromColumn; column < toColumn; column++) {
+                convertColumn(column, type, tile.getValueCount(columns.featureIndexes[column]));
+                addNullableFloats(column, column + 1, tile.getRowCount());
+            }
         }
     }
 
-    private void addColumn(
-            MemorySegment payload, long columnOffset, ValueType type, float weight, MemorySegment target, int count) {
-        MemorySegment column = paddedColumn.selectColumn(payload, columnOffset, getPaddedSize(count, type));
-        long offset = paddedColumn.getOffset();
+    private static void addValues(
+            ValueType type, long[] addresses, float[] weights, int from, int to, MemorySegment target, int count) {
         switch (type) {
-            case BOOL, INT8 -> LinearKernels.addInt8(column, offset, weight, target, count);
-            case FLOAT16 -> LinearKernels.addFloat16(column, offset, weight, target, count);
-            case FLOAT32 -> LinearKernels.addFloat32(column, offset, weight, target, count);
-            case INT32 -> ScalarKernels.addInt32(column, offset, weight, target, count);
-            case INT64 -> ScalarKernels.addInt64(column, offset, weight, target, count);
-            case FLOAT64 -> ScalarKernels.addFloat64(column, offset, weight, target, count);
+            case BOOL, INT8 -> LinearKernels.addInt8(addresses, weights, from, to, target.address(), count);
+            case FLOAT16 -> LinearKernels.addFloat16(addresses, weights, from, to, target.address(), count);
+            case FLOAT32 -> LinearKernels.addFloat32(addresses, weights, from, to, target.address(), count);
+            case INT32 -> LinearKernels.addInt32(addresses, weights, from, to, target.address(), count);
+            case INT64 -> ScalarKernels.addInt64(addresses, weights, from, to, target.address(), count);
+            case FLOAT64 -> ScalarKernels.addFloat64(addresses, weights, from, to, target.address(), count);
             case STRING -> throw new IllegalArgumentException("type=string has no numeric value");
         }
     }
 
-    private void addColumnWithNulls(ColumnBatch batch, LinearTerm term, long columnOffset, float weight) {
-        MemorySegment column = convertedValues;
-        long offset = 0;
-        int valueCount = batch.getValueCount(term.featureIndex);
-        if (term.type == ValueType.FLOAT32) {
-            column = paddedColumn.selectColumn(batch.getSegment(), columnOffset, getPaddedSize(valueCount, term.type));
-            offset = paddedColumn.getOffset();
-        } else {
-            // -0.0 + 1 * value is exactly value.
-            ScalarKernels.fillFloats(convertedValues, valueCount, -0.0f);
-            addColumn(batch.getSegment(), columnOffset, term.type, 1, convertedValues, valueCount);
-        }
-        long firstBit = batch.getFirstPresenceBit(term.featureIndex);
-        int rowCount = batch.getRowCount();
-        MemorySegment presence = paddedPresence.selectColumn(
-                batch.getSegment(), firstBit / Byte.SIZE, (rowCount + LinearKernels.PADDING_COUNT) / Byte.SIZE);
-        long paddedFirstBit = paddedPresence.getOffset() * Byte.SIZE + firstBit % Byte.SIZE;
+    private void addNullableFloats(int fromColumn, int toColumn, int rowCount) {
         LinearKernels.addNullableFloat32(
-                column, offset, presence, paddedFirstBit, term.nullValue, weight, sums, rowCount);
+                addresses,
+                presenceBitAddresses,
+                columns.nullValues,
+                columns.weights,
+                fromColumn,
+                toColumn,
+                sums.address(),
+                rowCount);
     }
 
-    private void writeScores(float[] scores, int rowCount) {
+    /** Points a column at a copy of its values as floats. */
+    private void convertColumn(int column, ValueType type, int valueCount) {
+        // -0.0 + 1 * value is exactly value.
+        ScalarKernels.fillFloats(convertedValues.address(), valueCount, -0.0f);
+        convertedAddress[0] = addresses[column];
+        addValues(type, convertedAddress, unitWeight, 0, 1, convertedValues, valueCount);
+        addresses[column] = convertedValues.address();
+    }
+
+    private void writeScores(float[] scores, int firstRow, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
-            scores[row] = link.apply(sums.getAtIndex(Elements.FLOAT, row));
+            scores[firstRow + row] = link.apply(ALL.get(FLOAT, sums.address() + (long) row * Float.BYTES));
         }
-    }
-
-    private static long getPaddedSize(int count, ValueType type) {
-        return ((long) count + LinearKernels.PADDING_COUNT) * type.getByteWidth();
     }
 }

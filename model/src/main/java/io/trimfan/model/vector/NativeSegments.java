@@ -1,7 +1,6 @@
 package io.trimfan.model.vector;
 
-import io.trimfan.core.Prefetch;
-import java.lang.foreign.Arena;
+import io.trimfan.core.NativeMemory;
 import java.lang.foreign.MemorySegment;
 
 /** The one class of segment that kernels access. */
@@ -11,12 +10,7 @@ final class NativeSegments {
      * Kernels cast their segments to this constant, so that C2 knows their class without a type profile. A kernel that
      * is compiled before that profile exists would otherwise keep two virtual calls per vector load.
      */
-    static final Class<? extends MemorySegment> TYPE = allocateAligned(0).getClass();
+    static final Class<? extends MemorySegment> TYPE = NativeMemory.ALL.getClass();
 
     private NativeSegments() {}
-
-    /** Returns zeroed, garbage-collected memory. Unlike in an array, a vector in it does not span two cache lines. */
-    static MemorySegment allocateAligned(long byteSize) {
-        return Arena.ofAuto().allocate(byteSize, Prefetch.CACHE_LINE_SIZE);
-    }
 }

@@ -1,60 +1,65 @@
 package io.trimfan.model.vector;
 
-import io.trimfan.core.column.ColumnBatch;
-import java.lang.foreign.MemorySegment;
+import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.FLOAT;
+import static io.trimfan.core.NativeMemory.LONG;
+import static java.util.Objects.requireNonNull;
+
+import io.trimfan.core.column.ColumnTile;
 
 /** The scalar loops over the rows of a linear model. Like the vector loops, C2 compiles each of them only once. */
 final class ScalarKernels {
     private ScalarKernels() {}
 
-    static void fillFloats(MemorySegment target, int count, float value) {
+    static void fillFloats(long address, int count, float value) {
         for (int index = 0; index < count; index++) {
-            target.setAtIndex(Elements.FLOAT, index, value);
+            ALL.set(FLOAT, address + (long) index * Float.BYTES, value);
         }
     }
 
-    /** Computes {@code sums[row] += weight * column[row]}, as do the next two methods. */
-    static void addInt32(MemorySegment column, long offset, float weight, MemorySegment sums, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            int value = column.get(Elements.INT, offset + (long) row * Integer.BYTES);
-            sums.setAtIndex(Elements.FLOAT, row, sums.getAtIndex(Elements.FLOAT, row) + weight * (float) value);
+    /** This and the next method equal those of {@link LinearKernels}. */
+    static void addInt64(long[] addresses, float[] weights, int fromColumn, int toColumn, long sums, int rowCount) {
+        for (int column = fromColumn; column < toColumn; column++) {
+            for (int row = 0; row < rowCount; row++) {
+                long bits = ALL.get(LONG, addresses[column] + (long) row * Long.BYTES);
+                long sum = sums + (long) row * Float.BYTES;
+                ALL.set(FLOAT, sum, ALL.get(FLOAT, sum) + weights[column] * (float) bits);
+            }
         }
     }
 
-    static void addInt64(MemorySegment column, long offset, float weight, MemorySegment sums, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            long value = column.get(Elements.LONG, offset + (long) row * Long.BYTES);
-            sums.setAtIndex(Elements.FLOAT, row, sums.getAtIndex(Elements.FLOAT, row) + weight * (float) value);
-        }
-    }
-
-    static void addFloat64(MemorySegment column, long offset, float weight, MemorySegment sums, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            double value = Double.longBitsToDouble(column.get(Elements.LONG, offset + (long) row * Double.BYTES));
-            sums.setAtIndex(Elements.FLOAT, row, sums.getAtIndex(Elements.FLOAT, row) + weight * (float) value);
+    static void addFloat64(long[] addresses, float[] weights, int fromColumn, int toColumn, long sums, int rowCount) {
+        for (int column = fromColumn; column < toColumn; column++) {
+            for (int row = 0; row < rowCount; row++) {
+                long bits = ALL.get(LONG, addresses[column] + (long) row * Long.BYTES);
+                long sum = sums + (long) row * Float.BYTES;
+                ALL.set(FLOAT, sum, ALL.get(FLOAT, sum) + weights[column] * (float) Double.longBitsToDouble(bits));
+            }
         }
     }
 
     /** Adds the bucket weights of each row's ID list to its sum. */
-    static void addLists(ColumnBatch batch, LinearTerm term, BucketWeights weights, MemorySegment sums) {
-        MemorySegment payload = batch.getSegment();
-        long lengthOffset = batch.getValueOffset(term.featureIndex);
-        long idOffset = batch.getFirstElementOffset(term.featureIndex);
+    static void addLists(ColumnTile tile, LinearTerm term, long sums) {
+        BucketWeights weights = requireNonNull(term.bucketWeights);
+        int featureIndex = term.featureIndex;
+        int valueIndex = 0;
         long presence = 0;
-        for (int row = 0; row < batch.getRowCount(); row++) {
+        for (int row = 0; row < tile.getRowCount(); row++) {
             if (row % Long.SIZE == 0) {
-                presence = batch.getPresenceWord(term.featureIndex, row / Long.SIZE);
+                presence = tile.getPresenceWord(featureIndex, row / Long.SIZE);
             }
-            float sum = sums.getAtIndex(Elements.FLOAT, row);
+            long sumAddress = sums + (long) row * Float.BYTES;
+            float sum = ALL.get(FLOAT, sumAddress);
             if ((presence & (1L << row)) == 0) {
                 sum += term.nullValue;
             } else {
-                int length = payload.get(Elements.INT, lengthOffset);
-                sum = weights.addList(payload, idOffset, length, sum);
-                lengthOffset += Integer.BYTES;
-                idOffset += (long) length * Long.BYTES;
+                sum = weights.addList(
+                        tile.getListAddress(featureIndex, valueIndex),
+                        tile.getListLength(featureIndex, valueIndex),
+                        sum);
+                valueIndex++;
             }
-            sums.setAtIndex(Elements.FLOAT, row, sum);
+            ALL.set(FLOAT, sumAddress, sum);
         }
     }
 }

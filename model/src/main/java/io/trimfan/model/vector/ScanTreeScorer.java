@@ -63,8 +63,8 @@ final class ScanTreeScorer extends TreeScorer {
 
     /** Cycles through the lists of splits until all are empty. */
     private void descendTrees() {
-        // In a batch of one row, every column is a scalar.
-        int columnFlag = tile.getBatch().getRowCount() > 1 ? ScanTrees.PER_CANDIDATE : 0;
+        // In a tile of one row, every column is a scalar.
+        int columnFlag = tile.getRowCount() > 1 ? ScanTrees.PER_CANDIDATE : 0;
         int emptyListCount = 0;
         for (int list = 0; emptyListCount < SPLIT_LIST_COUNT; list = (list + 1) % SPLIT_LIST_COUNT) {
             int node = lists.detachList(list);

@@ -7,9 +7,9 @@ final class SplitVisit {
     int tag;
     long operand;
 
-    // The tile's part of the split's column, and the number of non-null values in the whole column.
-    long valueOffset;
-    long firstPresenceBit;
+    // The split's column in the tile.
+    long address;
+    long presenceBitAddress;
     int valueCount;
 
     /** The result of a scalar split: 1 if the value matches, or else 0. */

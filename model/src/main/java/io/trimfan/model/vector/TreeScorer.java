@@ -1,19 +1,19 @@
 package io.trimfan.model.vector;
 
-import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.model.Link;
 import io.trimfan.model.TreeEnsemble;
 
 /** Scores an ensemble one tile of rows at a time. Each subclass implements one {@link TreeAlgorithm}. */
 abstract sealed class TreeScorer implements BatchScorer permits ScanTreeScorer, IndexTreeScorer, TraversalTreeScorer {
     final TreeEnsemble ensemble;
-    final RowTile tile;
+    final TileInputs tile;
 
     private final double[] tileSums;
 
     TreeScorer(TreeEnsemble ensemble, InputColumn[] inputs, int maxTileRowCount) {
         this.ensemble = ensemble;
-        tile = new RowTile(ensemble.getSignature(), inputs, maxTileRowCount);
+        tile = new TileInputs(inputs, maxTileRowCount);
         tileSums = new double[maxTileRowCount];
     }
 
@@ -21,18 +21,18 @@ abstract sealed class TreeScorer implements BatchScorer permits ScanTreeScorer, 
     abstract void sumTrees(double[] sums);
 
     @Override
-    public final void scoreBatch(ColumnBatch batch, float[] scores) {
-        tile.moveToFirst(batch);
-        do {
+    public final void scoreBatch(TiledBatch batch, float[] scores) {
+        for (int firstRow = 0; firstRow < batch.getRowCount(); firstRow += tile.getRowCount()) {
+            tile.setColumns(batch.loadTile(firstRow, tileSums.length));
             sumTrees(tileSums);
-            writeScores(scores);
-        } while (tile.moveToNext());
+            writeScores(scores, firstRow);
+        }
     }
 
-    private void writeScores(float[] scores) {
+    private void writeScores(float[] scores, int firstRow) {
         Link link = ensemble.link();
         for (int row = 0; row < tile.getRowCount(); row++) {
-            scores[tile.getFirstRow() + row] = link.apply(tileSums[row]);
+            scores[firstRow + row] = link.apply(tileSums[row]);
         }
     }
 }

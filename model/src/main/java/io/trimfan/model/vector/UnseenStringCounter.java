@@ -1,6 +1,7 @@
 package io.trimfan.model.vector;
 
-import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.model.Model;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
@@ -34,15 +35,19 @@ public final class UnseenStringCounter {
         return !dictionaryByFeatureIndex.isEmpty();
     }
 
-    public void countStrings(ColumnBatch batch, Listener listener) {
+    /** Counts the strings of the batch's first tile, as a sample. */
+    public void countStrings(TiledBatch batch, Listener listener) {
+        if (batch.getRowCount() == 0) {
+            return;
+        }
+        ColumnTile tile = batch.loadTile(0, ColumnTile.MAX_ROW_COUNT);
         dictionaryByFeatureIndex.forEach((featureIndex, dictionary) -> {
-            int stringCount = batch.getValueCount(featureIndex);
-            StringCursor cursor = new StringCursor(featureIndex, dictionary, stringCount);
-            cursor.moveToFirst(batch);
-            cursor.encodeStrings(batch.getSegment(), stringCount);
+            int stringCount = tile.getValueCount(featureIndex);
+            TileStrings strings = new TileStrings(featureIndex, dictionary, stringCount);
+            strings.encodeStrings(tile);
             int unseenCount = 0;
             for (int index = 0; index < stringCount; index++) {
-                unseenCount += Double.isNaN(cursor.getCode(index)) ? 1 : 0;
+                unseenCount += Double.isNaN(strings.getCode(index)) ? 1 : 0;
             }
             listener.recordStrings(
                     batch.getSignature().getFeatures().get(featureIndex).name(), stringCount, unseenCount);

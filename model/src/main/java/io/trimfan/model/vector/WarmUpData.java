@@ -1,6 +1,7 @@
 package io.trimfan.model.vector;
 
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.trimfan.core.NativeMemory;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
@@ -48,7 +49,7 @@ final class WarmUpData {
                 .mapToObj(featureIndex -> new TreeInput(featureIndex, 0, InputEncoding.Numeric.IDENTITY))
                 .toList();
         List<TreeNode> trees = new ArrayList<>(List.of(createTree(0, 0), createTree(inputs.size() / 2, inputs.size())));
-        for (int inputIndex = 0; inputIndex < inputs.size(); inputIndex += 7) {
+        for (int inputIndex = 0; inputIndex + 3 <= inputs.size(); inputIndex += 7) {
             trees.add(createTree(inputIndex, inputIndex + 3));
         }
         return new TreeEnsemble(SIGNATURE, precision, inputs, 0, trees, Link.IDENTITY);
@@ -70,7 +71,7 @@ final class WarmUpData {
         long size =
                 Math.ceilDiv(PresenceCount.of(SIGNATURE.getFeatures()).countBits(MAX_ROW_COUNT), Byte.SIZE) + valueSize;
         ColumnBatch batch = new ColumnBatch(SIGNATURE, SIGNATURE);
-        batch.wrap(NativeSegments.allocateAligned(size), MAX_ROW_COUNT);
+        batch.wrap(NativeMemory.allocateAligned(size), MAX_ROW_COUNT);
         return batch;
     }
 
@@ -100,6 +101,13 @@ final class WarmUpData {
                             new Feature("f" + features.size(), scope, type, 0, false, nullable, Feature.DEFAULT_GROUP));
                 }
             }
+            // A vector is a run of several columns in one kernel call.
+            for (ValueType type : ValueType.NUMERIC_TYPES) {
+                features.add(Feature.of("f" + features.size(), scope, type).withDimension(3));
+            }
+            features.add(Feature.of("f" + features.size(), scope, ValueType.FLOAT32)
+                    .withDimension(3)
+                    .asNullable());
             features.add(Feature.of("f" + features.size(), scope, ValueType.INT64)
                     .asList()
                     .asNullable());

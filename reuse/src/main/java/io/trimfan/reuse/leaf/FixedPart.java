@@ -1,68 +1,126 @@
 package io.trimfan.reuse.leaf;
 
-import com.google.common.primitives.Longs;
+import io.trimfan.core.Bytes;
+import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
-import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
 
-/** The non-nullable scalars and vectors of one element width, as a packed group has them. */
+/**
+ * A row's header, and the non-nullable scalars and vectors of all its groups, by descending element width. It starts at a
+ * cache line, so no vector load spans two lines, or touches a line of another row.
+ */
 final class FixedPart implements RowPart {
-    private final GroupLayout.FixedSection section;
+    /** Where a fixed section of a packed group goes in a cached row. */
+    private record SectionCopy(int groupOffset, int rowOffset, int size) {}
+
+    private record Member(int featureIndex, ElementMatrix matrix, int firstElement) {}
+
+    private final ColumnTile tile;
     private final ElementTransposer transposer;
-    private final int[] columnIndexes;
-    private final int[] elementCounts;
-    private final int[] targetOffsets;
-    private long[] addresses = new long[0];
-    private int rowCount;
+    private final List<List<SectionCopy>> copiesByGroup = new ArrayList<>();
+    private final List<Member> members = new ArrayList<>();
+    private final int[] featureIndexes;
+    private final ElementMatrix[] matrices;
+    private final int size;
 
-    FixedPart(GroupLayout layout, GroupLayout.FixedSection section, int firstColumn, ElementTransposer transposer) {
-        this.section = section;
+    FixedPart(List<GroupLayout> layouts, ColumnTile tile, ElementTransposer transposer) {
+        this.tile = tile;
         this.transposer = transposer;
-        int[] members = IntStream.range(0, layout.getFeatures().size())
-                .filter(index -> section.contains(layout.getFixedOffset(index)))
-                .toArray();
-        columnIndexes = Arrays.stream(members).map(index -> firstColumn + index).toArray();
-        elementCounts = Arrays.stream(members)
-                .map(index -> layout.getFeatures().get(index).getElementCount())
-                .toArray();
-        targetOffsets = new int[section.size() / section.width()];
+        layouts.forEach(_ -> copiesByGroup.add(new ArrayList<>()));
+        List<ElementMatrix> usedMatrices = new ArrayList<>();
+        int word = RowMemory.HEADER_SIZE / Integer.BYTES;
+        for (int width = Long.BYTES; width > 0; width /= 2) {
+            ElementMatrix matrix = addSections(layouts, width, word);
+            if (matrix.endWord > word) {
+                usedMatrices.add(matrix);
+            }
+            word = matrix.endWord;
+        }
+        matrices = usedMatrices.toArray(ElementMatrix[]::new);
+        featureIndexes = members.stream().mapToInt(Member::featureIndex).toArray();
+        size = word * Integer.BYTES;
+    }
+
+    /** Returns the size of this part, including the header. */
+    int getSize() {
+        return size;
+    }
+
+    /** Copies the fixed sections of the converter's current group to the row at {@code rowOffset} of its output. */
+    void convertGroup(RowConverter converter, int groupIndex, int rowOffset) {
+        List<SectionCopy> copies = copiesByGroup.get(groupIndex);
+        for (int index = 0; index < copies.size(); index++) {
+            SectionCopy copy = copies.get(index);
+            System.arraycopy(
+                    converter.input,
+                    converter.groupOffset + copy.groupOffset,
+                    converter.output,
+                    rowOffset + copy.rowOffset,
+                    copy.size);
+        }
     }
 
     @Override
-    public void convertRow(RowConverter converter) {
-        System.arraycopy(
-                converter.input,
-                converter.groupOffset + section.offset(),
-                converter.output,
-                converter.outputOffset,
-                section.size());
-        converter.outputOffset += section.size();
+    public long assignMemory(long address, int rowCapacity) {
+        long end = address;
+        for (ElementMatrix matrix : matrices) {
+            end = matrix.assignMemory(end, rowCapacity);
+        }
+        for (Member member : members) {
+            tile.setValueAddress(
+                    member.featureIndex,
+                    member.matrix.getColumnAddress(member.firstElement),
+                    member.matrix.getStride());
+        }
+        return end;
     }
 
     @Override
-    public void measureColumns(long[] cursors, int newRowCount, CandidateColumns columns) {
-        rowCount = newRowCount;
-        addresses = Longs.ensureCapacity(addresses, rowCount, rowCount / 4);
-        System.arraycopy(cursors, 0, addresses, 0, rowCount);
-        long size = section.size();
-        for (int row = 0; row < newRowCount; row++) {
+    public void loadColumns(long[] cursors, int rowCount) {
+        if (matrices.length > 0) {
+            transposer.transposeRows(cursors, rowCount, matrices);
+        }
+        for (int featureIndex : featureIndexes) {
+            tile.setValueCount(featureIndex, rowCount);
+        }
+        for (int row = 0; row < rowCount; row++) {
             cursors[row] += size;
         }
-        for (int member = 0; member < columnIndexes.length; member++) {
-            columns.valueSizes[columnIndexes[member]] = (long) elementCounts[member] * section.width() * rowCount;
-        }
     }
 
-    @Override
-    public void writeColumns(MemorySegment payload, CandidateColumns columns) {
-        int elementIndex = 0;
-        for (int member = 0; member < columnIndexes.length; member++) {
-            for (int element = 0; element < elementCounts[member]; element++) {
-                targetOffsets[elementIndex++] =
-                        columns.valueOffsets[columnIndexes[member]] + element * section.width() * rowCount;
+    /** Places the groups' sections of one width back to back from {@code firstWord}. */
+    private ElementMatrix addSections(List<GroupLayout> layouts, int width, int firstWord) {
+        int totalSize = Bytes.checkSize(layouts.stream()
+                .flatMap(layout -> layout.getFixedSections().stream())
+                .filter(section -> section.width() == width)
+                .mapToLong(GroupLayout.FixedSection::size)
+                .sum());
+        ElementMatrix matrix = new ElementMatrix(width, firstWord, totalSize / width);
+        int offset = 0;
+        for (int groupIndex = 0; groupIndex < layouts.size(); groupIndex++) {
+            GroupLayout layout = layouts.get(groupIndex);
+            for (GroupLayout.FixedSection section : layout.getFixedSections()) {
+                if (section.width() == width) {
+                    int rowOffset = firstWord * Integer.BYTES + offset;
+                    copiesByGroup.get(groupIndex).add(new SectionCopy(section.offset(), rowOffset, section.size()));
+                    addMembers(layout, section, matrix, offset);
+                    offset += section.size();
+                }
             }
         }
-        transposer.transposeRows(addresses, rowCount, section.width(), payload, targetOffsets);
+        return matrix;
+    }
+
+    private void addMembers(GroupLayout layout, GroupLayout.FixedSection section, ElementMatrix matrix, int offset) {
+        List<Feature> features = layout.getFeatures();
+        for (int index = 0; index < features.size(); index++) {
+            if (section.contains(layout.getFixedOffset(index))) {
+                int firstElement = (offset + layout.getFixedOffset(index) - section.offset()) / matrix.width;
+                members.add(new Member(
+                        tile.getSignature().indexOf(features.get(index).name()), matrix, firstElement));
+            }
+        }
     }
 }

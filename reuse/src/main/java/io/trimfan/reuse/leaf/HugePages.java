@@ -19,7 +19,7 @@ import java.lang.invoke.MethodHandle;
  */
 @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
 final class HugePages {
-    private static final long PAGE_SIZE = 2 << 20;
+    static final long PAGE_SIZE = 2 << 20;
     private static final int MADV_HUGEPAGE = 14;
 
     private static final MethodHandle ALIGNED_ALLOC =

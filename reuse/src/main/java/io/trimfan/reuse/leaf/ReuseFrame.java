@@ -6,13 +6,13 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.trimfan.core.Bytes;
+import io.trimfan.core.NativeMemory;
 import io.trimfan.reuse.ReuseFormat;
 import io.trimfan.reuse.RowDigest;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 
 /** One reuse payload, validated, with its inline rows converted to the form of cached ones. Reusable; not thread-safe. */
 final class ReuseFrame {
@@ -35,16 +35,16 @@ final class ReuseFrame {
      *
      * @throws TrimfanException if the payload is malformed
      */
-    void parsePayload(MemorySegment payload, int rowCount, List<GroupParts> groups, int tag) {
+    void parsePayload(MemorySegment payload, int rowCount, RowLayout layout, int tag) {
         long availableSize = payload.byteSize() - ReuseFormat.HEADER_SIZE - ReuseFormat.getBitSetSize(rowCount);
-        int columnSize = availableSize < 0 ? -1 : payload.get(RowMemory.INT, ReuseFormat.COLUMN_SIZE_OFFSET);
+        int columnSize = availableSize < 0 ? -1 : payload.get(NativeMemory.INT, ReuseFormat.COLUMN_SIZE_OFFSET);
         if (rowCount < 1 || rowCount > ReuseFormat.MAX_INDEX_COUNT || columnSize < 0 || columnSize > availableSize) {
             throw invalidArgument(
                     "reuse payload of %d bytes cannot hold rowCount=%d and columnSize=%d",
                     payload.byteSize(), rowCount, columnSize);
         }
         MemorySegment.copy(payload, JAVA_BYTE, 0, digest, 0, digest.length);
-        journalPosition = payload.get(RowMemory.LONG, ReuseFormat.POSITION_OFFSET);
+        journalPosition = payload.get(NativeMemory.LONG, ReuseFormat.POSITION_OFFSET);
         sharedColumns = payload.asSlice(ReuseFormat.HEADER_SIZE, columnSize);
 
         long rowPartOffset = (long) ReuseFormat.HEADER_SIZE + columnSize;
@@ -60,7 +60,7 @@ final class ReuseFrame {
         }
         hashes = Longs.ensureCapacity(hashes, rowCount, rowCount / 4);
         readHashes(bitSetSize, rowCount - inlineCount);
-        convertRows(hashEnd, size, groups, tag);
+        convertRows(hashEnd, size, layout, tag);
         for (int index = 0; index < inlineCount; index++) {
             hashes[rowCount - inlineCount + index] = RowMemory.getHash(getInlineRow(index));
         }
@@ -108,11 +108,11 @@ final class ReuseFrame {
         }
     }
 
-    private void convertRows(int start, int end, List<GroupParts> groups, int tag) {
+    private void convertRows(int start, int end, RowLayout layout, int tag) {
         convertedOffsets = Ints.ensureCapacity(convertedOffsets, inlineCount, inlineCount / 4);
         converter.reset(bytes, start, end);
         for (int index = 0; index < inlineCount; index++) {
-            convertedOffsets[index] = converter.convertRow(groups, tag);
+            convertedOffsets[index] = converter.convertRow(layout, tag);
         }
         convertedRows = converter.finish(convertedRows);
     }

@@ -4,13 +4,13 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.trimfan.core.Bytes;
+import io.trimfan.core.NativeMemory;
 import io.trimfan.reuse.ReuseFormat;
 import java.lang.foreign.MemorySegment;
-import java.util.List;
 
 /** Validates a payload's inline rows, and rewrites them in the form that {@link RowMemory} describes. Not thread-safe. */
 final class RowConverter {
-    // Each RowPart reads its values at inputOffset, writes at outputOffset, and advances both.
+    // Each GroupPart reads its values at inputOffset, writes at outputOffset, and advances both.
     byte[] input = new byte[0];
     int groupOffset;
     int inputOffset;
@@ -27,20 +27,21 @@ final class RowConverter {
     }
 
     /** Converts the next row, and returns its offset in the result of {@link #finish}. */
-    int convertRow(List<GroupParts> groups, int tag) {
+    int convertRow(RowLayout layout, int tag) {
         int rowOffset = outputOffset;
         if (inputEnd - inputOffset < ReuseFormat.KEY_SIZE) {
             throw invalidArgument("reuse payload ends inside the key of an inline row");
         }
-        reserveBytes(RowMemory.HEADER_SIZE);
+        reserveBytes(layout.fixedPart().getSize());
         copyBytes(ReuseFormat.KEY_SIZE);
-        outputOffset = rowOffset + RowMemory.HEADER_SIZE;
-        for (GroupParts group : groups) {
-            convertGroup(group);
+        outputOffset = rowOffset + layout.fixedPart().getSize();
+        for (int groupIndex = 0; groupIndex < layout.groups().size(); groupIndex++) {
+            convertGroup(layout.groups().get(groupIndex));
+            layout.fixedPart().convertGroup(this, groupIndex, rowOffset);
         }
-        outputOffset = Math.ceilDiv(outputOffset, RowMemory.ALIGNMENT) * RowMemory.ALIGNMENT;
-        Bytes.setInt(output, rowOffset + RowMemory.SIZE_OFFSET, outputOffset - rowOffset);
-        Bytes.setInt(output, rowOffset + RowMemory.TAG_OFFSET, tag);
+        // A last float32 is read as 8 bytes, which should not touch a line of the next row.
+        outputOffset = RowMemory.alignSize(outputOffset + Integer.BYTES);
+        RowMemory.writeHeader(output, rowOffset, outputOffset - rowOffset, tag);
         return rowOffset;
     }
 
@@ -49,7 +50,7 @@ final class RowConverter {
         if (inputOffset != inputEnd) {
             throw invalidArgument("reuse payload has %d bytes after its last row", inputEnd - inputOffset);
         }
-        MemorySegment rows = RowMemory.ensureCapacity(buffer, (long) outputOffset + RowMemory.PADDING_SIZE);
+        MemorySegment rows = NativeMemory.ensureCapacity(buffer, (long) outputOffset + RowMemory.PADDING_SIZE);
         MemorySegment.copy(output, 0, rows, JAVA_BYTE, 0, outputOffset);
         return rows;
     }
@@ -60,7 +61,14 @@ final class RowConverter {
         outputOffset += size;
     }
 
-    private void convertGroup(GroupParts group) {
+    /** Copies 8 bytes, for which both arrays have room, and advances by {@code width}. */
+    void copyElement(int width) {
+        Bytes.setLong(output, outputOffset, Bytes.getLong(input, inputOffset));
+        inputOffset += width;
+        outputOffset += width;
+    }
+
+    private void convertGroup(RowLayout.Group group) {
         groupOffset = inputOffset + Integer.BYTES;
         int size = groupOffset <= inputEnd ? Bytes.getInt(input, inputOffset) : -1;
         if (size > inputEnd - groupOffset || !group.layout().isWellFormed(input, groupOffset, size)) {
@@ -69,12 +77,12 @@ final class RowConverter {
         // A sparse value grows by 2 bytes, and every part by at most 4.
         reserveBytes(3L * size + (long) Integer.BYTES * group.parts().size());
         inputOffset = groupOffset + group.layout().getPrefixSize();
-        for (RowPart part : group.parts()) {
-            part.convertRow(this);
+        for (int index = 0; index < group.parts().size(); index++) {
+            group.parts().get(index).convertValues(this);
         }
     }
 
     private void reserveBytes(long size) {
-        output = Bytes.ensureCapacity(output, outputOffset + size + RowMemory.ALIGNMENT);
+        output = Bytes.ensureCapacity(output, outputOffset + size + 2 * RowMemory.ALIGNMENT);
     }
 }

@@ -1,13 +1,13 @@
 package io.trimfan.reuse.leaf;
 
+import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.INT;
+import static io.trimfan.core.NativeMemory.LONG;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.trimfan.core.Bytes;
 import io.trimfan.core.Prefetch;
 import io.trimfan.reuse.ReuseFormat;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 
 /**
  * Reads converted rows by their absolute address, so that one loop serves both cached and inline rows, without a bounds check
@@ -15,8 +15,8 @@ import java.lang.foreign.ValueLayout;
  * holds rows ends with {@link #PADDING_SIZE} spare bytes.
  *
  * <pre>
- * [0,8) entity ID   [8,16) revision   [16,20) size of the row   [20,24) signature tag   [24] referenced flag
- * [25,size) the parts of each group, see {@link RowPart}
+ * [0,8) entity ID   [8,16) revision   [16] referenced flag   [17,20) size in cache lines   [20,24) signature tag
+ * [24,size) the values, see {@link RowLayout}
  * </pre>
  */
 final class RowMemory {
@@ -24,21 +24,12 @@ final class RowMemory {
     static final int PADDING_SIZE = 64;
 
     static final int REVISION_OFFSET = 8;
-    static final int SIZE_OFFSET = 16;
+    static final int REFERENCED_OFFSET = 16;
     static final int TAG_OFFSET = 20;
-    static final int REFERENCED_OFFSET = 24;
-    static final int HEADER_SIZE = 25;
+    static final int HEADER_SIZE = 24;
 
     /** A row's address and size are multiples of this, so that reading it takes the fewest cache lines. */
     static final int ALIGNMENT = Prefetch.CACHE_LINE_SIZE;
-
-    static final ValueLayout.OfShort SHORT = ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(LITTLE_ENDIAN);
-    static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
-    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
-
-    @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
-    static final MemorySegment ALL =
-            MemorySegment.NULL.reinterpret(Long.MAX_VALUE).asReadOnly();
 
     private RowMemory() {}
 
@@ -55,7 +46,7 @@ final class RowMemory {
     }
 
     static int getSize(long row) {
-        return ALL.get(INT, row + SIZE_OFFSET);
+        return (ALL.get(INT, row + REFERENCED_OFFSET) >>> Byte.SIZE) * ALIGNMENT;
     }
 
     static int getTag(long row) {
@@ -66,21 +57,13 @@ final class RowMemory {
         return ALL.get(JAVA_BYTE, row + REFERENCED_OFFSET) != 0;
     }
 
-    /** Loads a range into the CPU cache. Sequential loads overlap their misses, which scattered stores would not. */
-    static void prefetchRange(long address, int size) {
-        int sum = 0;
-        for (int offset = 0; offset < size; offset += Prefetch.CACHE_LINE_SIZE) {
-            sum += ALL.get(JAVA_BYTE, address + offset);
-        }
-        Prefetch.consumeSum(sum);
+    /** Completes the header of an unreferenced row of {@code size} bytes at {@code rowOffset}, which has its key. */
+    static void writeHeader(byte[] rows, int rowOffset, int size, int tag) {
+        Bytes.setInt(rows, rowOffset + REFERENCED_OFFSET, (size / ALIGNMENT) << Byte.SIZE);
+        Bytes.setInt(rows, rowOffset + TAG_OFFSET, tag);
     }
 
-    /** Returns {@code segment}, or zeroed and aligned memory that replaces it if it has fewer than {@code size} bytes. */
-    static MemorySegment ensureCapacity(MemorySegment segment, long size) {
-        return size <= segment.byteSize() ? segment : allocateAligned(size + size / 4);
-    }
-
-    static MemorySegment allocateAligned(long size) {
-        return Arena.ofAuto().allocate(size, Prefetch.CACHE_LINE_SIZE);
+    static int alignSize(int size) {
+        return (size + ALIGNMENT - 1) & -ALIGNMENT;
     }
 }

@@ -1,26 +1,13 @@
 package io.trimfan.reuse.leaf;
 
-import java.lang.foreign.MemorySegment;
-
-/**
- * One contiguous part of a cached row, and the payload columns that it becomes. An instance has scratch memory, and is not
- * thread-safe.
- */
-sealed interface RowPart permits FixedPart, SparsePart, VariablePart {
-    /** Appends this part of the converter's current group, which is well-formed. */
-    void convertRow(RowConverter converter);
-
+/** One contiguous part of a cached row, and the columns of a tile that it becomes. Not thread-safe. */
+sealed interface RowPart permits FixedPart, GroupPart {
     /**
-     * Reads this part of each row at {@code cursors[row]}, and advances that address past it. Records the presence bits and the
-     * value sizes of its columns.
+     * Gives this part's columns scratch memory from {@code address}, for {@code rowCapacity} rows, which is a multiple of 64.
+     * Returns the end of that memory.
      */
-    void measureColumns(long[] cursors, int rowCount, CandidateColumns columns);
+    long assignMemory(long address, int rowCapacity);
 
-    /** Writes the values of the rows that were measured last, which must not have moved. */
-    void writeColumns(MemorySegment payload, CandidateColumns columns);
-
-    /** Returns the size of the scratch memory that grows with the number of values. */
-    default long getRetainedSize() {
-        return 0;
-    }
+    /** Fills the columns from this part of each row, at {@code cursors[row]}, and advances that address past it. */
+    void loadColumns(long[] cursors, int rowCount);
 }

@@ -1,8 +1,14 @@
 package io.trimfan.reuse.leaf;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.FLOAT;
+import static io.trimfan.core.NativeMemory.boundAddress;
+import static io.trimfan.reuse.leaf.RowIndex.MAX_LINE_COUNT;
 
 import io.trimfan.core.Prefetch;
+import java.util.stream.LongStream;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Loads cached rows from DRAM into the CPU cache. The CPU overlaps the misses of a loop only while it predicts the loop's
@@ -10,52 +16,50 @@ import io.trimfan.core.Prefetch;
  */
 final class RowPrefetcher {
     private static final int BLOCK_ROW_COUNT = 128;
-
-    /** The hardware prefetcher recognizes the rest of a longer row. */
-    private static final int MAX_LINE_COUNT = 16;
+    private static final VectorSpecies<Long> LONGS =
+            LongVector.SPECIES_PREFERRED.vectorBitSize() > 512 ? LongVector.SPECIES_512 : LongVector.SPECIES_PREFERRED;
+    private static final long[] LINE_OFFSETS = LongStream.range(0, MAX_LINE_COUNT)
+            .map(line -> line * Prefetch.CACHE_LINE_SIZE)
+            .toArray();
 
     private final long[] lines = new long[BLOCK_ROW_COUNT * MAX_LINE_COUNT];
-    private final int[] sizes = new int[BLOCK_ROW_COUNT];
 
-    /** Returns the total size of the rows. */
-    long prefetchRows(long[] rows, int rowCount) {
-        long totalSize = 0;
+    /** Loads the rows of {@code guesses}, which are from {@link RowIndex#guessRows}. */
+    void prefetchRows(long[] guesses, int rowCount) {
         for (int first = 0; first < rowCount; first += BLOCK_ROW_COUNT) {
-            int count = Math.min(BLOCK_ROW_COUNT, rowCount - first);
-            totalSize += loadSizes(rows, first, count);
-            loadLines(listLines(rows, first, count));
+            loadLines(lines, listLines(guesses, first, Math.min(first + BLOCK_ROW_COUNT, rowCount)));
         }
-        return totalSize;
-    }
-
-    private long loadSizes(long[] rows, int first, int count) {
-        long totalSize = 0;
-        for (int index = 0; index < count; index++) {
-            int size = RowMemory.getSize(rows[first + index]);
-            sizes[index] = size;
-            totalSize += size;
-        }
-        return totalSize;
     }
 
     /** Writes every possible line of each row, and advances only past those that it has. */
-    private int listLines(long[] rows, int first, int count) {
+    private int listLines(long[] guesses, int fromIndex, int toIndex) {
         int end = 0;
-        for (int index = 0; index < count; index++) {
-            long row = rows[first + index];
-            for (int line = 0; line < MAX_LINE_COUNT; line++) {
-                lines[end + line] = row + (line + 1L) * Prefetch.CACHE_LINE_SIZE;
+        for (int index = fromIndex; index < toIndex; index++) {
+            long guess = guesses[index];
+            for (int line = 0; line < MAX_LINE_COUNT; line += LONGS.length()) {
+                LongVector.fromArray(LONGS, LINE_OFFSETS, line)
+                        .add(guess & -RowMemory.ALIGNMENT)
+                        .intoArray(lines, end + line);
             }
-            end += Math.min(sizes[index] / Prefetch.CACHE_LINE_SIZE - 1, MAX_LINE_COUNT);
+            end += ((int) guess & (MAX_LINE_COUNT - 1)) + Long.signum(guess);
         }
         return end;
     }
 
-    private void loadLines(int count) {
-        int sum = 0;
+    /** Floats wait in a longer queue of the CPU than integers do, so more loads are in flight. */
+    static void loadLines(long[] lines, int count) {
+        float sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += RowMemory.ALL.get(JAVA_BYTE, lines[index]);
+            sum += ALL.get(FLOAT, boundAddress(lines[index]));
         }
-        Prefetch.consumeSum(sum);
+        Prefetch.consumeSum(Float.floatToRawIntBits(sum));
+    }
+
+    static void loadLines(long firstLine, int stride, int count) {
+        float sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += ALL.get(FLOAT, boundAddress(firstLine + (long) index * stride));
+        }
+        Prefetch.consumeSum(Float.floatToRawIntBits(sum));
     }
 }

@@ -1,8 +1,12 @@
 package io.trimfan.reuse.leaf;
 
+import io.trimfan.core.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -12,6 +16,9 @@ import java.util.function.LongConsumer;
 final class RowRing {
     private static final int INDEX_DIVISOR = 16;
 
+    /** The pin of a thread that reads no cached row, but still needs the cache's arena. */
+    private static final long NO_ROW = 1;
+
     /** Bounds the pause of one insertion when a long run of rows is in use. */
     private static final int MAX_MOVE_COUNT = 16;
 
@@ -19,6 +26,9 @@ final class RowRing {
     private final long capacity;
     private final RowIndex index;
     private final LongConsumer evictionListener;
+
+    /** Each is 0, or the address of a row that the tail must not pass, because a thread is reading it or newer ones. */
+    private final List<AtomicLong> pins = new CopyOnWriteArrayList<>();
 
     // The rows are in [tail, head), or after the head has wrapped, in [tail, wrapOffset) and [0, head).
     private long head;
@@ -45,6 +55,31 @@ final class RowRing {
         return committedSize;
     }
 
+    /** Returns a pin for one thread, which may clear it at any time. Thread-safe. */
+    AtomicLong createPin() {
+        AtomicLong pin = new AtomicLong();
+        pins.add(pin);
+        return pin;
+    }
+
+    boolean hasPinnedRows() {
+        return pins.stream().anyMatch(pin -> pin.get() != 0);
+    }
+
+    /**
+     * Keeps {@code rows} where they are until {@code pin} is cleared. Threads that only read the ring may call this
+     * concurrently.
+     */
+    void pinRows(AtomicLong pin, long[] rows, int rowCount) {
+        // As an unsigned distance, a row before the tail is newer than all rows after it.
+        long tailAddress = memory.address() + tail;
+        long minDistance = Long.MAX_VALUE;
+        for (int index = 0; index < rowCount; index++) {
+            minDistance = Math.min(minDistance, (rows[index] - tailAddress) ^ Long.MIN_VALUE);
+        }
+        pin.set(rowCount == 0 ? NO_ROW : tailAddress + (minDistance ^ Long.MIN_VALUE));
+    }
+
     /** Spares a cached row from its next eviction. Threads that only read the ring may call this concurrently. */
     void markReferenced(long row) {
         if (!RowMemory.isReferenced(row)) {
@@ -52,7 +87,7 @@ final class RowRing {
         }
     }
 
-    /** Copies a row from outside the ring. Returns false if it is too large, or if the oldest rows are all in use. */
+    /** Copies a row from outside the ring. Returns false if it is too large, or if the oldest rows are pinned or all in use. */
     boolean tryInsertRow(long row) {
         int size = RowMemory.getSize(row);
         if (size > capacity / 4) {
@@ -60,13 +95,22 @@ final class RowRing {
         }
         int moveCount = 0;
         while (!tryReserve(size) || index.isFull()) {
-            if (moveCount == MAX_MOVE_COUNT) {
+            if (moveCount == MAX_MOVE_COUNT || isTailPinned()) {
                 return false;
             }
             moveCount += advanceTail() ? 1 : 0;
         }
         appendRow(row, size);
         return true;
+    }
+
+    private boolean isTailPinned() {
+        for (int index = 0; index < pins.size(); index++) {
+            if (pins.get(index).get() == memory.address() + tail) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Evicts or moves the oldest row, and returns whether it was moved. */
@@ -102,7 +146,7 @@ final class RowRing {
 
     private void appendRow(long source, int size) {
         long row = memory.address() + head;
-        MemorySegment.copy(RowMemory.ALL, source, memory, head, size);
+        MemorySegment.copy(NativeMemory.ALL, source, memory, head, size);
         head += size;
         committedSize = Math.max(committedSize, head);
         setReferenced(row, false);

@@ -1,159 +1,156 @@
 package io.trimfan.reuse.leaf;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.INT;
+import static io.trimfan.core.NativeMemory.LONG;
+import static io.trimfan.core.NativeMemory.SHORT;
+import static io.trimfan.core.NativeMemory.boundAddress;
 
-import com.google.common.primitives.Ints;
 import io.trimfan.core.Bytes;
+import io.trimfan.core.Prefetch;
+import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.row.GroupLayout;
-import java.lang.foreign.MemorySegment;
 import java.util.stream.IntStream;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.ShortVector;
-import jdk.incubator.vector.VectorOperators;
 
 /**
- * The nullable scalars of one width: an int32 count, the 16-bit index of each non-null one, and their values. Unlike a bit
+ * The nullable scalars of one width: an int32 count, and the 16-bit index and the value of each non-null one. Unlike a bit
  * set, that form can be turned into columns at a cost per value, however many features are null.
  */
-final class SparsePart implements RowPart {
-    private static final int ROW_SHIFT = Short.SIZE;
+final class SparsePart implements GroupPart {
+    // A cursor: the presence bits of the current 64 rows, and the address of the feature's next value.
+    private static final int CURSOR_SIZE = 2 * Long.BYTES;
+    private static final int NEXT_VALUE_OFFSET = Long.BYTES;
 
     private final GroupLayout.SparseSection section;
+    private final ColumnTile tile;
 
     // By the index of a feature within this part.
-    private final int[] columnIndexes;
-    private final int[] firstBits;
-    private final int[] counts;
-    private final int[] targetOffsets;
+    private final int[] featureIndexes;
 
-    // The values of all rows, and for each its row and its feature's index. Loops over them have no exit to mispredict
-    // per row.
-    private MemorySegment values = RowMemory.allocateAligned(0);
-    private int[] keys = new int[0];
-    private int valueCount;
+    // Each feature has room for a value and a presence bit of every row, but touches only the lines that it needs.
+    private long valueAddress;
+    private int valueStride;
+    private long presenceAddress;
+    private int presenceStride;
 
-    SparsePart(GroupLayout layout, GroupLayout.SparseSection section, int firstColumn) {
+    /** The address of one cursor per feature. The cursors are contiguous, so that they stay in the L1 cache. */
+    private long cursorAddress;
+
+    /** The cache lines of an average column in the previous tile, and one more, into which vector loads reach. */
+    private int expectedLineCount;
+
+    SparsePart(GroupLayout layout, GroupLayout.SparseSection section, ColumnTile tile) {
         this.section = section;
-        columnIndexes = IntStream.range(0, section.bitCount())
-                .map(index -> firstColumn + layout.getFeatureOfBit(section.firstBit() + index))
+        this.tile = tile;
+        featureIndexes = IntStream.range(0, section.bitCount())
+                .mapToObj(index -> layout.getFeatures().get(layout.getFeatureOfBit(section.firstBit() + index)))
+                .mapToInt(feature -> tile.getSignature().indexOf(feature.name()))
                 .toArray();
-        firstBits = new int[section.bitCount()];
-        counts = new int[section.bitCount()];
-        targetOffsets = new int[section.bitCount()];
     }
 
     @Override
-    public void convertRow(RowConverter converter) {
-        int firstOffset = converter.outputOffset + Integer.BYTES;
-        int offset = firstOffset;
+    public void convertValues(RowConverter converter) {
+        int countOffset = converter.outputOffset;
+        converter.outputOffset += Integer.BYTES;
+        int count = 0;
         for (int bit = 0; bit < section.bitCount(); bit += Long.SIZE) {
             long word = section.getPresenceWord(converter.input, converter.groupOffset, bit);
-            for (; word != 0; word &= word - 1, offset += Short.BYTES) {
-                Bytes.setShort(converter.output, offset, (short) (bit + Long.numberOfTrailingZeros(word)));
+            for (; word != 0; word &= word - 1, count++) {
+                Bytes.setShort(
+                        converter.output, converter.outputOffset, (short) (bit + Long.numberOfTrailingZeros(word)));
+                converter.outputOffset += Short.BYTES;
+                converter.copyElement(section.width());
             }
         }
-        int count = (offset - firstOffset) / Short.BYTES;
-        Bytes.setInt(converter.output, converter.outputOffset, count);
-        converter.outputOffset = offset;
-        converter.copyBytes(count * section.width());
+        Bytes.setInt(converter.output, countOffset, count);
     }
 
     @Override
-    public void measureColumns(long[] cursors, int rowCount, CandidateColumns columns) {
-        valueCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            valueCount += RowMemory.ALL.get(RowMemory.INT, cursors[row]);
+    public long assignMemory(long address, int rowCapacity) {
+        cursorAddress = address;
+        presenceAddress = address + RowMemory.alignSize(featureIndexes.length * CURSOR_SIZE);
+        presenceStride = rowCapacity / Byte.SIZE;
+        valueAddress = presenceAddress + RowMemory.alignSize(featureIndexes.length * presenceStride);
+        valueStride = ElementMatrix.computeStride(rowCapacity, section.width());
+        for (int index = 0; index < featureIndexes.length; index++) {
+            tile.setValueAddress(featureIndexes[index], valueAddress + (long) index * valueStride, 0);
+            tile.setPresenceAddress(featureIndexes[index], presenceAddress + (long) index * presenceStride, 0);
         }
-        keys = Ints.ensureCapacity(keys, valueCount + Vectors.LANE_COUNT, valueCount / 4);
-        values = RowMemory.ensureCapacity(values, (long) valueCount * section.width() + Vectors.SIZE);
-        collectValues(cursors, rowCount, section.width(), keys, values);
-
-        for (int index = 0; index < counts.length; index++) {
-            firstBits[index] = columns.getFirstBit(columnIndexes[index]);
-            counts[index] = 0;
-        }
-        setPresenceBits(columns.presenceWords);
-        for (int index = 0; index < counts.length; index++) {
-            columns.valueSizes[columnIndexes[index]] = (long) counts[index] * section.width();
-        }
+        expectedLineCount = 1;
+        return valueAddress + (long) featureIndexes.length * valueStride;
     }
 
     @Override
-    public void writeColumns(MemorySegment payload, CandidateColumns columns) {
-        for (int index = 0; index < targetOffsets.length; index++) {
-            targetOffsets[index] = columns.valueOffsets[columnIndexes[index]];
+    public void loadColumns(long[] rowCursors, int rowCount) {
+        resetCursors();
+        prefetchColumns();
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+            scatterValues(rowCursors, firstRow, Math.min(firstRow + Long.SIZE, rowCount));
+            flushPresence(presenceAddress + firstRow / Byte.SIZE);
         }
-        // The most common type, float32, has a loop that does not test the width.
-        if (section.width() == Integer.BYTES) {
-            scatterInts(payload);
-        } else {
-            scatterElements(payload, section.width());
-        }
+        countValues();
     }
 
-    @Override
-    public long getRetainedSize() {
-        return values.byteSize() + (long) keys.length * Integer.BYTES;
-    }
-
-    private static void collectValues(long[] cursors, int rowCount, int width, int[] keys, MemorySegment values) {
-        int end = 0;
-        for (int row = 0; row < rowCount; row++) {
-            int count = RowMemory.ALL.get(RowMemory.INT, cursors[row]);
-            long indexAddress = cursors[row] + Integer.BYTES;
-            long valueAddress = indexAddress + (long) count * Short.BYTES;
-            copyKeys(indexAddress, row, keys, end);
-            for (long index = Vectors.LANE_COUNT; index < count; index += Vectors.LANE_COUNT) {
-                copyKeys(indexAddress + index * Short.BYTES, row, keys, end + (int) index);
-            }
-            Vectors.copyWithSurplus(valueAddress, values, (long) end * width, count * width);
-            cursors[row] = valueAddress + (long) count * width;
-            end += count;
+    private void resetCursors() {
+        for (int index = 0; index < featureIndexes.length; index++) {
+            long cursor = boundAddress(cursorAddress + (long) index * CURSOR_SIZE);
+            ALL.set(LONG, cursor, 0);
+            ALL.set(LONG, cursor + NEXT_VALUE_OFFSET, valueAddress + (long) index * valueStride);
         }
     }
 
-    private static void copyKeys(long address, int row, int[] keys, int keyIndex) {
-        ShortVector indexes =
-                ShortVector.fromMemorySegment(Vectors.NARROW_SHORTS, RowMemory.ALL, address, LITTLE_ENDIAN);
-        ((IntVector) indexes.convertShape(VectorOperators.S2I, Vectors.INTS, 0))
-                .and(Character.MAX_VALUE)
-                .or(row << ROW_SHIFT)
-                .intoArray(keys, keyIndex);
-    }
-
-    private void setPresenceBits(long[] presenceWords) {
-        for (int index = 0; index < valueCount; index++) {
-            int feature = (char) keys[index];
-            int bit = firstBits[feature] + (keys[index] >>> ROW_SHIFT);
-            presenceWords[bit >>> 6] |= 1L << bit;
-            counts[feature]++;
+    /** Loads overlap their cache misses, which the scattered stores would not. */
+    private void prefetchColumns() {
+        RowPrefetcher.loadLines(
+                presenceAddress,
+                Prefetch.CACHE_LINE_SIZE,
+                (int) (valueAddress - presenceAddress) / Prefetch.CACHE_LINE_SIZE);
+        for (long line = 0; line < expectedLineCount; line++) {
+            RowPrefetcher.loadLines(valueAddress + line * Prefetch.CACHE_LINE_SIZE, valueStride, featureIndexes.length);
         }
     }
 
-    private void scatterInts(MemorySegment payload) {
-        MemorySegment source = Vectors.NATIVE_SEGMENT.cast(values);
-        MemorySegment target = Vectors.NATIVE_SEGMENT.cast(payload);
-        for (int index = 0; index < valueCount; index++) {
-            int feature = (char) keys[index];
-            int offset = targetOffsets[feature];
-            targetOffsets[feature] = offset + Integer.BYTES;
-            target.set(RowMemory.INT, offset, source.getAtIndex(RowMemory.INT, index));
-        }
-    }
-
-    private void scatterElements(MemorySegment payload, int width) {
-        MemorySegment source = Vectors.NATIVE_SEGMENT.cast(values);
-        MemorySegment target = Vectors.NATIVE_SEGMENT.cast(payload);
-        for (int index = 0; index < valueCount; index++) {
-            int feature = (char) keys[index];
-            int offset = targetOffsets[feature];
-            targetOffsets[feature] = offset + width;
-            switch (width) {
-                case Byte.BYTES -> target.set(JAVA_BYTE, offset, source.get(JAVA_BYTE, index));
-                case Short.BYTES -> target.set(RowMemory.SHORT, offset, source.getAtIndex(RowMemory.SHORT, index));
-                default -> target.set(RowMemory.LONG, offset, source.getAtIndex(RowMemory.LONG, index));
+    /** Appends the values of up to 64 rows to their columns. It copies 8 bytes whatever the width. */
+    private void scatterValues(long[] rowCursors, int fromRow, int toRow) {
+        long cursors = boundAddress(cursorAddress);
+        long width = section.width();
+        long entrySize = Short.BYTES + width;
+        for (int row = fromRow; row < toRow; row++) {
+            long rowBit = 1L << row;
+            long address = rowCursors[row] + Integer.BYTES;
+            long end = address + ALL.get(INT, boundAddress(rowCursors[row])) * entrySize;
+            rowCursors[row] = end;
+            for (; address != end; address += entrySize) {
+                long entry = boundAddress(address);
+                long cursor = cursors + Short.toUnsignedLong(ALL.get(SHORT, entry)) * CURSOR_SIZE;
+                long value = ALL.get(LONG, entry + Short.BYTES);
+                long target = ALL.get(LONG, cursor + NEXT_VALUE_OFFSET);
+                ALL.set(LONG, cursor, ALL.get(LONG, cursor) | rowBit);
+                ALL.set(LONG, cursor + NEXT_VALUE_OFFSET, target + width);
+                ALL.set(LONG, boundAddress(target), value);
             }
         }
+    }
+
+    private void flushPresence(long firstWordAddress) {
+        long stride = presenceStride;
+        long target = firstWordAddress;
+        long end = cursorAddress + (long) featureIndexes.length * CURSOR_SIZE;
+        for (long cursor = cursorAddress; cursor != end; cursor += CURSOR_SIZE, target += stride) {
+            ALL.set(LONG, boundAddress(target), ALL.get(LONG, boundAddress(cursor)));
+            ALL.set(LONG, boundAddress(cursor), 0);
+        }
+    }
+
+    private void countValues() {
+        int widthShift = Integer.numberOfTrailingZeros(section.width());
+        long totalSize = 0;
+        for (int index = 0; index < featureIndexes.length; index++) {
+            long end = ALL.get(LONG, boundAddress(cursorAddress + (long) index * CURSOR_SIZE) + NEXT_VALUE_OFFSET);
+            long size = end - valueAddress - (long) index * valueStride;
+            tile.setValueCount(featureIndexes[index], (int) (size >>> widthShift));
+            totalSize += size;
+        }
+        expectedLineCount = (int) (totalSize / featureIndexes.length / Prefetch.CACHE_LINE_SIZE) + 2;
     }
 }

@@ -11,9 +11,11 @@ import java.lang.foreign.MemorySegment;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leaf's bounded off-heap cache of trimmed candidate rows, shared by all roots and threads. A revision is never reused, so no
@@ -33,17 +35,20 @@ public final class TrimmedRowCache implements AutoCloseable {
     private static final long SMALL_JOURNAL_SIZE = 1 << 20;
 
     /** The rows of one signature. The tag stands for the signature in cached rows, and is never reassigned. */
-    record Section(int tag, ChangeJournal journal) {}
+    record Section(SignatureId signatureId, int tag, ChangeJournal journal) {}
 
     private final Arena arena = Arena.ofShared();
     private final RandomGenerator random;
     private final long journalSize;
 
-    // The lock guards the ring, the journals and the fields below. Reading a row's memory needs the read lock.
+    // The lock guards the ring, the journals and the fields below. Reading a row needs the read lock or a pin.
     private final StampedLock lock = new StampedLock();
     private final RowRing ring;
     private final SequencedMap<SignatureId, Section> sections = new LinkedHashMap<>();
     private int lastTag;
+
+    /** The last of {@code sections}, which a frame can open without the lock. */
+    private volatile @Nullable Section latestSection;
 
     /** Uses at most {@code capacity} bytes off the heap. {@code seed} must differ each time that a leaf starts. */
     public TrimmedRowCache(long capacity, long seed) {
@@ -61,25 +66,39 @@ public final class TrimmedRowCache implements AutoCloseable {
     }
 
     Section openSection(SignatureId signatureId) {
+        Section latest = latestSection;
+        if (latest != null && latest.signatureId.equals(signatureId)) {
+            return latest;
+        }
         long stamp = lock.writeLock();
         try {
             Section section = sections.get(signatureId);
             if (section == null) {
-                section = new Section(++lastTag, createJournal());
+                section = new Section(signatureId, ++lastTag, createJournal());
             }
             sections.putLast(signatureId, section);
+            latestSection = section;
             return section;
         } finally {
             lock.unlock(stamp);
         }
     }
 
+    AtomicLong createPin() {
+        return ring.createPin();
+    }
+
+    /** Returns scratch memory that is freed with this cache, so it may be used only while a pin is set. */
+    TileScratch createScratch() {
+        return new TileScratch(arena);
+    }
+
     /** Runs {@code reader}, during which no row moves. */
-    <T> T readRows(Function<RowRing, T> reader) {
+    void readRows(Consumer<RowRing> reader) {
         long stamp = lock.readLock();
         try {
-            checkState(arena.scope().isAlive(), "the row cache is closed");
-            return reader.apply(ring);
+            checkOpen();
+            reader.accept(ring);
         } finally {
             lock.unlock(stamp);
         }
@@ -87,8 +106,9 @@ public final class TrimmedRowCache implements AutoCloseable {
 
     /** Caches the inline rows of {@code frame}, and reports what has changed since the root last asked. */
     CacheReport insertRows(Section section, ReuseFrame frame) {
-        long stamp = lock.writeLock();
+        long stamp = frame.getInlineCount() == 0 ? lock.readLock() : lock.writeLock();
         try {
+            checkOpen();
             int duplicateCount = 0;
             boolean storedAll = true;
             for (int index = 0; index < frame.getInlineCount(); index++) {
@@ -117,11 +137,15 @@ public final class TrimmedRowCache implements AutoCloseable {
 
     /** At the limit of sections, takes the memory of the one that has been idle longest. */
     private ChangeJournal createJournal() {
-        checkState(arena.scope().isAlive(), "the row cache is closed");
+        checkOpen();
         MemorySegment memory = sections.size() < MAX_SIGNATURE_COUNT
                 ? HugePages.reserveMemory(arena, journalSize)
                 : sections.pollFirstEntry().getValue().journal.releaseMemory();
         return new ChangeJournal(memory, random.nextLong() >>> 2);
+    }
+
+    private void checkOpen() {
+        checkState(arena.scope().isAlive(), "the row cache is closed");
     }
 
     private void recordEviction(long row) {
@@ -132,11 +156,15 @@ public final class TrimmedRowCache implements AutoCloseable {
         }
     }
 
-    /** Frees the memory. A decoder that still uses this cache fails with {@link IllegalStateException}. */
+    /** Frees the memory once no thread scores. A decoder that still uses this cache fails with {@link IllegalStateException}. */
     @Override
+    @SuppressWarnings("ThreadPriorityCheck") // A pin lasts for one frame, and has no monitor to wait on.
     public void close() {
         long stamp = lock.writeLock();
         try {
+            while (ring.hasPinnedRows()) {
+                Thread.yield();
+            }
             arena.close();
         } finally {
             lock.unlock(stamp);

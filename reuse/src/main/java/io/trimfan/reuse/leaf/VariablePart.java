@@ -1,42 +1,49 @@
 package io.trimfan.reuse.leaf;
 
-import com.google.common.primitives.Longs;
+import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.INT;
+import static io.trimfan.core.NativeMemory.LONG;
+
 import io.trimfan.core.Bytes;
+import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
-import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 
 /** One list, string or nullable vector: an int32 size in bytes, which is -1 for null, and the elements. */
-final class VariablePart implements RowPart {
+final class VariablePart implements GroupPart {
     private static final int NULL_SIZE = -1;
 
     private final GroupLayout layout;
-    private final int featureIndex;
+    private final int indexInGroup;
     private final Feature feature;
-    private final int column;
+    private final int featureIndex;
+    private final ColumnTile tile;
     private final ElementTransposer transposer;
-    private final int[] targetOffsets;
 
-    /** The address of the elements of each non-null value. */
-    private long[] addresses = new long[0];
+    // Both are empty for a list or string, whose elements a scorer reads from the rows.
+    private final ElementMatrix[] matrices;
+    private final long[] vectorAddresses;
 
-    private int valueCount;
+    private long presenceAddress;
 
-    VariablePart(GroupLayout layout, int featureIndex, int column, ElementTransposer transposer) {
+    VariablePart(GroupLayout layout, int indexInGroup, ColumnTile tile, ElementTransposer transposer) {
         this.layout = layout;
-        this.featureIndex = featureIndex;
-        this.column = column;
+        this.indexInGroup = indexInGroup;
+        this.tile = tile;
         this.transposer = transposer;
-        feature = layout.getFeatures().get(featureIndex);
-        targetOffsets = new int[feature.getElementCount()];
+        feature = layout.getFeatures().get(indexInGroup);
+        featureIndex = tile.getSignature().indexOf(feature.name());
+        matrices = feature.isVariableLength()
+                ? new ElementMatrix[0]
+                : new ElementMatrix[] {new ElementMatrix(feature.type().getByteWidth(), 0, feature.getElementCount())};
+        vectorAddresses = new long[matrices.length * ColumnTile.MAX_ROW_COUNT];
     }
 
     @Override
-    public void convertRow(RowConverter converter) {
+    public void convertValues(RowConverter converter) {
         int size = NULL_SIZE;
-        if (layout.isPresent(featureIndex, converter.input, converter.groupOffset)) {
-            size = layout.getVariableSize(featureIndex, converter.input, converter.inputOffset) - getLengthSize();
+        if (layout.isPresent(indexInGroup, converter.input, converter.groupOffset)) {
+            size = layout.getVariableSize(indexInGroup, converter.input, converter.inputOffset) - getLengthSize();
             converter.inputOffset += getLengthSize();
         }
         Bytes.setInt(converter.output, converter.outputOffset, size);
@@ -45,55 +52,44 @@ final class VariablePart implements RowPart {
     }
 
     @Override
-    public void measureColumns(long[] cursors, int rowCount, CandidateColumns columns) {
-        addresses = Longs.ensureCapacity(addresses, rowCount, rowCount / 4);
-        int firstBit = columns.getFirstBit(column);
-        int count = 0;
-        long totalSize = 0;
-        for (int row = 0; row < rowCount; row++) {
-            int size = RowMemory.ALL.get(RowMemory.INT, cursors[row]);
-            cursors[row] += Integer.BYTES;
-            if (size != NULL_SIZE) {
-                addresses[count++] = cursors[row];
-                cursors[row] += size;
-                totalSize += size;
-                if (feature.nullable()) {
-                    columns.setBit(firstBit + row);
-                }
-            }
+    public long assignMemory(long address, int rowCapacity) {
+        presenceAddress = address;
+        tile.setPresenceAddress(featureIndex, address, 0);
+        long end = address + RowMemory.alignSize(rowCapacity / Byte.SIZE);
+        for (ElementMatrix matrix : matrices) {
+            end = matrix.assignMemory(end, rowCapacity);
+            tile.setValueAddress(featureIndex, matrix.getColumnAddress(0), matrix.getStride());
         }
-        valueCount = count;
-        columns.valueSizes[column] = totalSize + (long) count * getLengthSize();
+        return end;
     }
 
     @Override
-    public void writeColumns(MemorySegment payload, CandidateColumns columns) {
-        int width = feature.type().getByteWidth();
-        int offset = columns.valueOffsets[column];
-        if (feature.isVariableLength()) {
-            writeLists(payload, offset, Integer.numberOfTrailingZeros(width));
-        } else {
-            Arrays.setAll(targetOffsets, element -> offset + element * width * valueCount);
-            transposer.transposeRows(addresses, valueCount, width, payload, targetOffsets);
+    public void loadColumns(long[] cursors, int rowCount) {
+        int widthShift = Integer.numberOfTrailingZeros(feature.type().getByteWidth());
+        int valueCount = 0;
+        long presence = 0;
+        for (int row = 0; row < rowCount; row++) {
+            int size = ALL.get(INT, cursors[row]);
+            long address = cursors[row] + Integer.BYTES;
+            cursors[row] = address + Math.max(size, 0);
+            if (matrices.length == 0) {
+                tile.setList(featureIndex, valueCount, address, size >>> widthShift);
+            } else {
+                vectorAddresses[valueCount] = address;
+            }
+            // Without a branch on null, whose entry the next value overwrites.
+            int present = ~size >>> (Integer.SIZE - 1);
+            valueCount += present;
+            presence = (presence & ((1L << row) - 1)) | ((long) present << row);
+            ALL.set(LONG, presenceAddress + (row >>> 6) * (long) Long.BYTES, presence);
         }
-    }
-
-    private void writeLists(MemorySegment payload, long lengthOffset, int widthShift) {
-        long elementOffset = lengthOffset + (long) valueCount * Integer.BYTES;
-        for (int index = 0; index < valueCount; index++) {
-            int size = RowMemory.ALL.get(RowMemory.INT, addresses[index] - Integer.BYTES);
-            payload.set(RowMemory.INT, lengthOffset + (long) index * Integer.BYTES, size >>> widthShift);
-            Vectors.copyWithSurplus(addresses[index], payload, elementOffset, size);
-            elementOffset += size;
+        tile.setValueCount(featureIndex, valueCount);
+        if (matrices.length > 0) {
+            transposer.transposeRows(vectorAddresses, valueCount, matrices);
         }
     }
 
     private int getLengthSize() {
         return feature.isVariableLength() ? Integer.BYTES : 0;
-    }
-
-    /** Whether {@link #writeColumns} may overwrite up to {@link RowMemory#PADDING_SIZE} bytes after its column. */
-    boolean writesSurplus() {
-        return feature.isVariableLength();
     }
 }

@@ -3,7 +3,9 @@ package io.trimfan.reuse.warmup;
 import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
@@ -88,12 +90,22 @@ public final class ReuseWarmUp {
                 for (int index = 0; index < PAYLOADS_PER_ROUND; index++) {
                     Request request = requests.get(index / repeatCount % REQUEST_COUNT);
                     request.payload.set(ValueLayout.JAVA_LONG_UNALIGNED, ReuseFormat.POSITION_OFFSET, position);
-                    CacheReport report = decoder.decodePayload(signature, request.payload, request.rowCount)
+                    CacheReport report = decoder.decodePayload(
+                                    signature, request.payload, request.rowCount, ReuseWarmUp::loadTiles)
                             .report();
                     position = report.firstPosition() + report.changes().length;
                 }
             }
         }
+    }
+
+    /** Stands in for a scorer. */
+    private static float[] loadTiles(TiledBatch batch) {
+        int maxRowCount = batch.getRowCount() % 2 == 0 ? batch.getPreferredTileRowCount() : ColumnTile.MAX_ROW_COUNT;
+        for (int row = 0; row < batch.getRowCount(); ) {
+            row += batch.loadTile(row, maxRowCount).getRowCount();
+        }
+        return new float[0];
     }
 
     /**

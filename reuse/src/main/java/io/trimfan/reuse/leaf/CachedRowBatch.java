@@ -1,0 +1,107 @@
+package io.trimfan.reuse.leaf;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.column.TiledBatch;
+import io.trimfan.core.feature.Scope;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A reuse frame as a scorer reads it. Each tile's candidate columns are built from converted rows when the scorer asks, in
+ * the same scratch memory. See journal/fused-scoring.md. Reusable for one signature; not thread-safe.
+ */
+final class CachedRowBatch implements TiledBatch {
+    /** The columns of this many rows stay in the CPU's L1 or L2 cache until they are scored. */
+    private static final int PREFERRED_TILE_ROW_COUNT = 256;
+
+    /** Tiles of wide rows have fewer rows than a scorer asks for, so that they fit in this, but at least 64. */
+    private static final long MAX_SCRATCH_SIZE = 8 << 20;
+
+    private final ColumnTile tile;
+    private final ColumnBatch sharedColumns;
+    private final RowLayout layout;
+    private final RowPart[] parts;
+    private final TileScratch scratch;
+    private final int maxRowCapacity;
+    private final long scratchSize;
+
+    // What the parts' memory was last assigned for.
+    private long scratchAddress;
+    private int rowCapacity;
+
+    private long[] rows = new long[0];
+
+    CachedRowBatch(Signature signature, TileScratch scratch) {
+        this.scratch = scratch;
+        tile = new ColumnTile(signature);
+        layout = RowLayout.of(tile, scratch.transposer);
+        parts = layout.listParts();
+        Signature sharedSignature = Signature.of(signature.getFeaturesExcept(Scope.CANDIDATE));
+        sharedColumns = new ColumnBatch(sharedSignature, sharedSignature, tile);
+
+        int capacity = ColumnTile.MAX_ROW_COUNT;
+        while (capacity > Long.SIZE && assignMemory(0, capacity) > MAX_SCRATCH_SIZE) {
+            capacity /= 2;
+        }
+        maxRowCapacity = capacity;
+        scratchSize = assignMemory(0, capacity);
+    }
+
+    RowLayout getLayout() {
+        return layout;
+    }
+
+    /**
+     * Points this batch at the converted rows at {@code rowAddresses}, and at the payload of the other scopes.
+     *
+     * @throws io.trimfan.core.TrimfanException if {@code sharedPayload} is malformed
+     */
+    void wrap(MemorySegment sharedPayload, long[] rowAddresses, int rowCount) {
+        sharedColumns.wrap(sharedPayload, rowCount);
+        rows = rowAddresses;
+    }
+
+    @Override
+    public Signature getSignature() {
+        return tile.getSignature();
+    }
+
+    @Override
+    public int getRowCount() {
+        return sharedColumns.getRowCount();
+    }
+
+    @Override
+    public int getPreferredTileRowCount() {
+        return PREFERRED_TILE_ROW_COUNT;
+    }
+
+    @Override
+    public ColumnTile loadTile(int firstRow, int maxRowCount) {
+        int capacity = Math.min(maxRowCount, maxRowCapacity);
+        long address = scratch.reserveMemory(scratchSize);
+        if (address != scratchAddress || capacity != rowCapacity) {
+            assignMemory(address, capacity);
+        }
+        int rowCount = sharedColumns.loadTile(firstRow, capacity).getRowCount();
+        System.arraycopy(rows, firstRow, scratch.cursors, 0, rowCount);
+        for (RowPart part : parts) {
+            part.loadColumns(scratch.cursors, rowCount);
+        }
+        return tile;
+    }
+
+    /** Returns the size of the assigned memory. */
+    @CanIgnoreReturnValue
+    private long assignMemory(long address, int capacity) {
+        scratchAddress = address;
+        rowCapacity = capacity;
+        long end = address;
+        for (RowPart part : parts) {
+            end = part.assignMemory(end, capacity);
+        }
+        return end - address + ColumnTile.PADDING_SIZE;
+    }
+}

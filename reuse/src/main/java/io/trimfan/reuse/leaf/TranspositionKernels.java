@@ -1,0 +1,127 @@
+package io.trimfan.reuse.leaf;
+
+import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.boundAddress;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The vector loops of {@link ElementTransposer}, on a block of {@link #BLOCK_ROW_COUNT} rows. A <em>word column</em> has one
+ * 32-bit word of each of those rows. Only permutes of ints are used, which every instruction set has.
+ */
+final class TranspositionKernels {
+    // C2 emits vector instructions only for species that are constants.
+    private static final VectorSpecies<Integer> INTS =
+            IntVector.SPECIES_PREFERRED.vectorBitSize() > 512 ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
+
+    static final int LANE_COUNT = INTS.length();
+    static final int VECTOR_SIZE = INTS.vectorByteSize();
+    static final int BLOCK_ROW_COUNT = 64;
+    static final int WORD_COLUMN_SIZE = BLOCK_ROW_COUNT * Integer.BYTES;
+    static final int BLOCK_SIZE = BLOCK_ROW_COUNT * VECTOR_SIZE;
+
+    // The smallest species that hold one vector of narrowed ints.
+    private static final VectorSpecies<Short> SHORTS =
+            VectorSpecies.of(short.class, VectorShape.forBitSize(LANE_COUNT * Short.SIZE));
+    private static final VectorSpecies<Byte> BYTES =
+            VectorSpecies.of(byte.class, VectorShape.forBitSize(Math.max(LANE_COUNT * Byte.SIZE, 64)));
+
+    private static final IntVector LANES = IntVector.zero(INTS).addIndex(1);
+    private static final IntVector EVEN_LANES = LANES.add(LANES);
+    private static final IntVector ODD_LANES = EVEN_LANES.add(1);
+    private static final IntVector LOW_PAIRS =
+            LANES.lanewise(VectorOperators.LSHR, 1).add(LANES.and(1).mul(LANE_COUNT));
+    private static final IntVector HIGH_PAIRS = LOW_PAIRS.add(LANE_COUNT / 2);
+
+    private TranspositionKernels() {}
+
+    /** Reads a vector at {@code offset} in each row, and moves each word whose index is j modulo 4 to quarter j of the target. */
+    static void unzipFourWays(long[] rows, int firstRow, int offset, long target) {
+        for (int row = 0; row != BLOCK_ROW_COUNT; row += 4) {
+            IntVector first =
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[firstRow + row] + offset), LITTLE_ENDIAN);
+            IntVector second = IntVector.fromMemorySegment(
+                    INTS, ALL, boundAddress(rows[firstRow + row + 1] + offset), LITTLE_ENDIAN);
+            IntVector third = IntVector.fromMemorySegment(
+                    INTS, ALL, boundAddress(rows[firstRow + row + 2] + offset), LITTLE_ENDIAN);
+            IntVector fourth = IntVector.fromMemorySegment(
+                    INTS, ALL, boundAddress(rows[firstRow + row + 3] + offset), LITTLE_ENDIAN);
+            IntVector lowEven = EVEN_LANES.selectFrom(first, second);
+            IntVector lowOdd = ODD_LANES.selectFrom(first, second);
+            IntVector highEven = EVEN_LANES.selectFrom(third, fourth);
+            IntVector highOdd = ODD_LANES.selectFrom(third, fourth);
+            long address = boundAddress(target + (long) row * (VECTOR_SIZE / 4));
+            EVEN_LANES.selectFrom(lowEven, highEven).intoMemorySegment(ALL, address, LITTLE_ENDIAN);
+            EVEN_LANES.selectFrom(lowOdd, highOdd).intoMemorySegment(ALL, address + BLOCK_SIZE / 4, LITTLE_ENDIAN);
+            ODD_LANES.selectFrom(lowEven, highEven).intoMemorySegment(ALL, address + BLOCK_SIZE / 2, LITTLE_ENDIAN);
+            ODD_LANES.selectFrom(lowOdd, highOdd).intoMemorySegment(ALL, address + 3L * BLOCK_SIZE / 4, LITTLE_ENDIAN);
+        }
+    }
+
+    /** Moves the even words of a block to the first half of the target, and the odd words to the second. */
+    static void unzipTwoWays(long source, long target) {
+        for (long offset = 0; offset != BLOCK_SIZE / 2; offset += VECTOR_SIZE) {
+            IntVector first = IntVector.fromMemorySegment(INTS, ALL, source + 2 * offset, LITTLE_ENDIAN);
+            IntVector second = IntVector.fromMemorySegment(INTS, ALL, source + 2 * offset + VECTOR_SIZE, LITTLE_ENDIAN);
+            EVEN_LANES.selectFrom(first, second).intoMemorySegment(ALL, target + offset, LITTLE_ENDIAN);
+            ODD_LANES.selectFrom(first, second).intoMemorySegment(ALL, target + BLOCK_SIZE / 2 + offset, LITTLE_ENDIAN);
+        }
+    }
+
+    /** Turns {@code wordCount} word columns into columns of bytes, {@code stride} apart. The next methods are alike. */
+    static void writeBytes(long source, int wordCount, long target, long stride) {
+        for (int column = 0; column != wordCount * Integer.BYTES; column++) {
+            long words = boundAddress(source + (long) (column >>> 2) * WORD_COLUMN_SIZE);
+            long values = boundAddress(target + column * stride);
+            for (int row = 0; row < BLOCK_ROW_COUNT; row += LANE_COUNT) {
+                IntVector.fromMemorySegment(INTS, ALL, words + (long) row * Integer.BYTES, LITTLE_ENDIAN)
+                        .lanewise(VectorOperators.LSHR, column * Byte.SIZE)
+                        .convertShape(VectorOperators.I2B, BYTES, 0)
+                        .intoMemorySegment(ALL, values + row, LITTLE_ENDIAN);
+            }
+        }
+    }
+
+    static void writeShorts(long source, int wordCount, long target, long stride) {
+        for (int column = 0; column != wordCount * 2; column++) {
+            long words = boundAddress(source + (long) (column >>> 1) * WORD_COLUMN_SIZE);
+            long values = boundAddress(target + column * stride);
+            for (int row = 0; row < BLOCK_ROW_COUNT; row += LANE_COUNT) {
+                IntVector.fromMemorySegment(INTS, ALL, words + (long) row * Integer.BYTES, LITTLE_ENDIAN)
+                        .lanewise(VectorOperators.LSHR, column * Short.SIZE)
+                        .convertShape(VectorOperators.I2S, SHORTS, 0)
+                        .intoMemorySegment(ALL, values + (long) row * Short.BYTES, LITTLE_ENDIAN);
+            }
+        }
+    }
+
+    static void writeInts(long source, int wordCount, long target, long stride) {
+        for (int column = 0; column != wordCount; column++) {
+            long words = boundAddress(source + (long) column * WORD_COLUMN_SIZE);
+            long values = boundAddress(target + column * stride);
+            for (int offset = 0; offset < WORD_COLUMN_SIZE; offset += VECTOR_SIZE) {
+                IntVector.fromMemorySegment(INTS, ALL, words + offset, LITTLE_ENDIAN)
+                        .intoMemorySegment(ALL, values + offset, LITTLE_ENDIAN);
+            }
+        }
+    }
+
+    static void writeLongs(long source, int wordCount, long target, long stride) {
+        for (int column = 0; column != wordCount / 2; column++) {
+            long words = boundAddress(source + 2L * column * WORD_COLUMN_SIZE);
+            long values = boundAddress(target + column * stride);
+            for (int offset = 0; offset < WORD_COLUMN_SIZE; offset += VECTOR_SIZE) {
+                IntVector low = IntVector.fromMemorySegment(INTS, ALL, words + offset, LITTLE_ENDIAN);
+                IntVector high =
+                        IntVector.fromMemorySegment(INTS, ALL, words + WORD_COLUMN_SIZE + offset, LITTLE_ENDIAN);
+                long address = values + 2L * offset;
+                LOW_PAIRS.selectFrom(low, high).intoMemorySegment(ALL, address, LITTLE_ENDIAN);
+                HIGH_PAIRS.selectFrom(low, high).intoMemorySegment(ALL, address + VECTOR_SIZE, LITTLE_ENDIAN);
+            }
+        }
+    }
+}
