@@ -94,8 +94,8 @@ final class BackedFeatureStore implements FeatureStore {
     }
 
     @Override
-    public int getSlot(EntityKey key) {
-        return backend.getSlot(key);
+    public int getShardCount() {
+        return backend.getShardCount();
     }
 
     @Override

@@ -58,8 +58,8 @@ public interface FeatureStore extends AutoCloseable {
      */
     List<FetchPart<List<RowRead>>> fetchRecentRows(List<EntityKey> keys);
 
-    /** Returns the slot whose {@linkplain ChangeListener#onProof proofs} apply to the entity. */
-    int getSlot(EntityKey key);
+    /** Returns the count for {@link EntityKey#computeShard}, which selects the {@linkplain ChangeListener#onProof proofs} of an entity. */
+    int getShardCount();
 
     /** Applies {@code events} in order. Each one that changes a row gives it a new revision. */
     PendingWrite submitRows(Scope scope, List<? extends EntityEvent> events);
@@ -88,7 +88,7 @@ public interface FeatureStore extends AutoCloseable {
     @CanIgnoreReturnValue
     boolean subscribe(ChangeListener listener);
 
-    /** Returns the latest state of each shard of a Valkey or Redis store, and nothing for SQLite. */
+    /** Returns the latest state of a Valkey or Redis store, and nothing for any other. */
     List<ShardState> getShardStates();
 
     /** Releases threads and connections. Unacknowledged writes fail. */

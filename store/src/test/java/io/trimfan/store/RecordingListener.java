@@ -4,11 +4,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.ChangeListener;
-import io.trimfan.store.valkey.ValkeyKeys;
 import io.trimfan.store.valkey.ValkeyServer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -17,12 +15,16 @@ import java.util.Set;
 
 /** Records a change feed, and tells what it has proven about a candidate. */
 public final class RecordingListener implements ChangeListener {
-    private record Proof(BitSet slots, long fromNanos, long toNanos) {}
+    private record Proof(int shard, long fromNanos, long toNanos) {}
 
     private final Map<Scope, Set<Long>> changedIds =
             Map.of(Scope.USER, new HashSet<>(), Scope.CANDIDATE, new HashSet<>());
     private final List<Proof> proofs = new ArrayList<>();
-    private int rollbackCount;
+    private final int shardCount;
+
+    public RecordingListener(int shardCount) {
+        this.shardCount = shardCount;
+    }
 
     @Override
     public synchronized void onChanges(Scope scope, long[] ids) {
@@ -32,24 +34,15 @@ public final class RecordingListener implements ChangeListener {
     }
 
     @Override
-    public synchronized void onProof(BitSet slots, long fromNanos, long toNanos) {
-        proofs.add(new Proof((BitSet) slots.clone(), fromNanos, toNanos));
-    }
-
-    @Override
-    public synchronized void onRollback(BitSet slots, long fromNanos) {
-        rollbackCount++;
+    public synchronized void onProof(int shard, long fromNanos, long toNanos) {
+        proofs.add(new Proof(shard, fromNanos, toNanos));
     }
 
     public synchronized Set<Long> getChangedIds(Scope scope) {
         return Set.copyOf(changedIds.get(scope));
     }
 
-    public synchronized int getRollbackCount() {
-        return rollbackCount;
-    }
-
-    /** Waits for a proof of the candidate's slot that reaches the present, and returns a time that it covers. */
+    /** Waits for a proof of the candidate's shard that reaches the present, and returns a time that it covers. */
     public long awaitProof(long id) {
         long nowNanos = System.nanoTime();
         return await().atMost(ValkeyServer.TIMEOUT)
@@ -59,7 +52,7 @@ public final class RecordingListener implements ChangeListener {
                 .toNanos;
     }
 
-    /** Whether the proofs for the candidate's slot leave no gap between the two times. */
+    /** Whether the proofs for the candidate's shard leave no gap between the two times. */
     public boolean isCovered(long id, long fromNanos, long toNanos) {
         long reachedNanos = fromNanos;
         for (Proof proof : listProofs(id)) {
@@ -77,7 +70,7 @@ public final class RecordingListener implements ChangeListener {
 
     private synchronized List<Proof> listProofs(long id) {
         return proofs.stream()
-                .filter(proof -> proof.slots.get(ValkeyKeys.getSlot(Scope.CANDIDATE, id)))
+                .filter(proof -> proof.shard == new EntityKey(Scope.CANDIDATE, id).computeShard(shardCount))
                 .sorted(Comparator.comparingLong(Proof::toNanos))
                 .toList();
     }

@@ -9,9 +9,7 @@ import io.trimfan.core.row.Row;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowSource;
-import io.trimfan.store.feed.ChangeListener;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -78,8 +76,6 @@ public final class StoreLoadSimulation implements Callable<Integer> {
         for (int id = 0; id < postCount; id++) {
             writeSeconds[id] = (float) -(random.nextExponential() / getUpdateRate(id));
         }
-        BitSet allSlots = new BitSet();
-        allSlots.set(0, ChangeListener.SLOT_COUNT);
 
         System.out.println("seconds  rows read  of which misses");
         double previousReadCount = 0;
@@ -89,7 +85,7 @@ public final class StoreLoadSimulation implements Callable<Integer> {
             for (int request = 0; request < REQUESTS_PER_SECOND; request++) {
                 scheduler.advanceTo(scheduler.getNanoTime() + SECONDS.toNanos(1) / REQUESTS_PER_SECOND);
                 if (!feedDisabled && request % (REQUESTS_PER_SECOND / 2) == 0) {
-                    cache.onProof(allSlots, 0, scheduler.getNanoTime());
+                    cache.onProof(0, 0, scheduler.getNanoTime());
                 }
                 runRequest(cache, writeSeconds);
             }

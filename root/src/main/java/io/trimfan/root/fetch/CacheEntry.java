@@ -28,7 +28,7 @@ record CacheEntry(@Nullable Row row, long currentNanos, State state) {
     enum State {
         /** Each proof of the change feed makes the entry younger. */
         TRACKED,
-        /** Proofs do not apply, because the row may have been read from a replica or a former primary. */
+        /** Proofs do not apply, because the row took too long to fetch. */
         EXPIRING,
         /** The change feed has named the entity. */
         CHANGED

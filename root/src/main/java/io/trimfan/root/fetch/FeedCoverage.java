@@ -1,15 +1,10 @@
 package io.trimfan.root.fetch;
 
-import static io.trimfan.store.feed.ChangeListener.SLOT_COUNT;
-
 import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** For each hash slot, the periods in which the change feed is proven to have missed nothing. Immutable. */
+/** For each shard, the periods in which the change feed is proven to have missed nothing. Immutable. */
 final class FeedCoverage {
-    static final FeedCoverage NONE = new FeedCoverage(new Period[SLOT_COUNT], 0);
-
     /** {@code earlier} ends before this period, and has no earlier one itself. Forgetting a period is always safe. */
     private record Period(
             long fromNanos, long toNanos, @Nullable Period earlier) {
@@ -55,14 +50,18 @@ final class FeedCoverage {
     private final @Nullable Period[] periods;
     private final long gapCount;
 
+    FeedCoverage(int shardCount) {
+        this(new Period[shardCount], 0);
+    }
+
     private FeedCoverage(@Nullable Period[] periods, long gapCount) {
         this.periods = periods;
         this.gapCount = gapCount;
     }
 
     /** Returns the latest time at which a row that was fetched at {@code fetchNanos} is proven current. */
-    long getProvenNanos(int hashSlot, long fetchNanos) {
-        for (Period period = periods[hashSlot]; period != null; period = period.earlier) {
+    long getProvenNanos(int shard, long fetchNanos) {
+        for (Period period = periods[shard]; period != null; period = period.earlier) {
             if (period.contains(fetchNanos)) {
                 return period.toNanos;
             }
@@ -70,12 +69,12 @@ final class FeedCoverage {
         return fetchNanos;
     }
 
-    /** Returns the fraction of slots whose last proof is younger than {@code maxAgeNanos}. */
+    /** Returns the fraction of shards whose last proof is younger than {@code maxAgeNanos}. */
     double getProvenFraction(long maxAgeNanos, long nowNanos) {
         long provenCount = Arrays.stream(periods)
                 .filter(period -> period != null && nowNanos - period.toNanos < maxAgeNanos)
                 .count();
-        return (double) provenCount / SLOT_COUNT;
+        return (double) provenCount / periods.length;
     }
 
     /** Returns the number of proofs that began after the end of the previous one. */
@@ -83,21 +82,12 @@ final class FeedCoverage {
         return gapCount;
     }
 
-    @SuppressWarnings("ReferenceEquality") // Slots with the same history share an instance.
-    FeedCoverage addProof(BitSet slots, long fromNanos, long toNanos) {
+    FeedCoverage addProof(int shard, long fromNanos, long toNanos) {
         Period proof = new Period(fromNanos, toNanos, null);
+        Period oldPeriod = periods[shard];
         @Nullable Period[] newPeriods = periods.clone();
-        boolean hasGap = false;
-        Period oldPeriod = null;
-        Period newPeriod = proof;
-        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-            if (periods[slot] != oldPeriod) {
-                oldPeriod = periods[slot];
-                newPeriod = oldPeriod == null ? proof : oldPeriod.add(proof);
-                hasGap |= oldPeriod != null && fromNanos - oldPeriod.toNanos > 0;
-            }
-            newPeriods[slot] = newPeriod;
-        }
+        newPeriods[shard] = oldPeriod == null ? proof : oldPeriod.add(proof);
+        boolean hasGap = oldPeriod != null && fromNanos - oldPeriod.toNanos > 0;
         return new FeedCoverage(newPeriods, gapCount + (hasGap ? 1 : 0));
     }
 }

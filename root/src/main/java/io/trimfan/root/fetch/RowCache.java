@@ -7,7 +7,6 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -32,7 +31,7 @@ public final class RowCache implements ChangeListener {
     private final ScopeCache users;
     private final ScopeCache candidates;
     /** Read before an entry, so that a proof is never applied to an entry whose change it accounts for. */
-    private final AtomicReference<FeedCoverage> coverage = new AtomicReference<>(FeedCoverage.NONE);
+    private final AtomicReference<FeedCoverage> coverage;
 
     private final Counter hits;
     private final Counter misses;
@@ -41,6 +40,7 @@ public final class RowCache implements ChangeListener {
     /** {@code scheduler} starts the background fetches. */
     public RowCache(RowSource source, long capacityBytes, Scheduler scheduler, MeterRegistry registry) {
         this.scheduler = scheduler;
+        coverage = new AtomicReference<>(new FeedCoverage(source.getShardCount()));
         long userBytes = capacityBytes / USER_SHARE_DIVISOR;
         fetcher = new RowFetcher(source, scheduler::getNanoTime, registry);
         users = new ScopeCache(Scope.USER, fetcher, userBytes, REFRESH_CAPACITY / USER_SHARE_DIVISOR, scheduler);
@@ -89,7 +89,7 @@ public final class RowCache implements ChangeListener {
         getCache(scope).invalidateRows(ids);
     }
 
-    /** Returns the fraction of the store's hash slots for which the bound of 2 s on staleness is proven right now. */
+    /** Returns the fraction of the store's shards for which the bound of 2 s on staleness is proven right now. */
     public double getProvenFraction() {
         return coverage.get().getProvenFraction(CacheEntry.MAX_CHANGED_AGE_NANOS, scheduler.getNanoTime());
     }
@@ -101,14 +101,8 @@ public final class RowCache implements ChangeListener {
     }
 
     @Override
-    public void onProof(BitSet slots, long fromNanos, long toNanos) {
-        coverage.updateAndGet(current -> current.addProof(slots, fromNanos, toNanos));
-    }
-
-    @Override
-    public void onRollback(BitSet slots, long fromNanos) {
-        users.stopTracking(slots, fromNanos);
-        candidates.stopTracking(slots, fromNanos);
+    public void onProof(int shard, long fromNanos, long toNanos) {
+        coverage.updateAndGet(current -> current.addProof(shard, fromNanos, toNanos));
     }
 
     private ScopeCache getCache(Scope scope) {

@@ -56,7 +56,7 @@ final class RowFetcher {
             row.entry.complete(
                     failure == null ? createEntry(reads.get(index), row.startNanos, nowNanos) : Optional.empty());
         }
-        rows.forEach(row -> row.loader.insertRow(row, source.getSlot(row.key)));
+        rows.forEach(row -> row.loader.insertRow(row, row.key.computeShard(source.getShardCount())));
     }
 
     /** A row from a replica that lags counts as fetched that much earlier, so the same bounds on age apply. */

@@ -20,7 +20,7 @@ final class RowIndex {
      *   REVISION  the revision
      *   TIME      the time in nanoseconds
      *   EXTENT    size (25 bits), offset / 8 (19), shape index (16), state + 1 (4); never 0, which marks an empty entry
-     *   USE       slab sequence number (32 bits), hash slot (16), tick of the last use (16)
+     *   USE       slab sequence number (32 bits), shard (16), tick of the last use (16)
      */
     static final int ENTRY_SIZE = 40;
     static final int MAX_ROW_SIZE = (1 << 25) - 1;
@@ -46,20 +46,13 @@ final class RowIndex {
 
     /** What the index has for an entity. */
     record Descriptor(
-            long revision,
-            long nanos,
-            State state,
-            int hashSlot,
-            int shapeIndex,
-            int slabSequence,
-            int offset,
-            int size) {
+            long revision, long nanos, State state, int shard, int shapeIndex, int slabSequence, int offset, int size) {
         Descriptor withLocation(int newSlabSequence, int newOffset) {
-            return new Descriptor(revision, nanos, state, hashSlot, shapeIndex, newSlabSequence, newOffset, size);
+            return new Descriptor(revision, nanos, state, shard, shapeIndex, newSlabSequence, newOffset, size);
         }
 
         Descriptor withState(State newState, long newNanos) {
-            return new Descriptor(revision, newNanos, newState, hashSlot, shapeIndex, slabSequence, offset, size);
+            return new Descriptor(revision, newNanos, newState, shard, shapeIndex, slabSequence, offset, size);
         }
     }
 
@@ -91,15 +84,6 @@ final class RowIndex {
         }
         Prefetch.consumeSum(touchedSum);
         return positions;
-    }
-
-    int getPositionCount() {
-        return bucketCount * WAY_COUNT;
-    }
-
-    /** Returns the ID that {@code position} holds, or last held. */
-    long getId(int position) {
-        return ids[PADDING + position];
     }
 
     int findPosition(long id) {
@@ -173,7 +157,7 @@ final class RowIndex {
                 | ((long) (descriptor.offset / OFFSET_ALIGNMENT) << 20)
                 | ((long) descriptor.shapeIndex << 4)
                 | (descriptor.state.ordinal() + 1);
-        words[wordIndex + USE] = ((long) descriptor.slabSequence << 32) | ((long) descriptor.hashSlot << 16) | tick;
+        words[wordIndex + USE] = ((long) descriptor.slabSequence << 32) | ((long) descriptor.shard << 16) | tick;
         lock.unlockWrite(stamp);
     }
 

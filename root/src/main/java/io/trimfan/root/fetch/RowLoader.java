@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.store.EntityKey;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -17,7 +16,7 @@ import java.util.function.LongSupplier;
  * them. Concurrent lookups share the fetch of a row. Thread-safe.
  */
 final class RowLoader {
-    /** Proofs apply only to rows that took less to fetch, which bounds when a server can have read a tracked row. */
+    /** Proofs apply only to rows that took less to fetch, since a slower fetch may have spanned a change of the server. */
     static final long MAX_TRACKED_FETCH_NANOS = SECONDS.toNanos(1);
 
     private final Scope scope;
@@ -45,14 +44,14 @@ final class RowLoader {
     }
 
     /** Ends the fetch of {@code row}, and caches its entry unless a write has invalidated it or a later fetch has replaced it. */
-    void insertRow(PendingRow row, int slot) {
+    void insertRow(PendingRow row, int shard) {
         CacheEntry entry = row.entry.resultNow().orElse(null);
         long id = row.key.id();
         synchronized (table) {
             if (entry != null && row.equals(pendingRows.get(id))) {
                 table.putEntry(
                         id,
-                        slot,
+                        shard,
                         row.changed ? new CacheEntry(entry.row(), entry.currentNanos(), State.CHANGED) : entry,
                         row.startNanos);
             }
@@ -81,13 +80,5 @@ final class RowLoader {
             }
             return table.markChanged(ids, coverage, clock.getAsLong());
         }
-    }
-
-    /** Exempts from proofs every row in {@code slots} that a server may send, or have sent, after {@code fromNanos}. */
-    void stopTracking(BitSet slots, long fromNanos) {
-        synchronized (table) {
-            pendingRows.values().forEach(row -> row.changed = true);
-        }
-        table.stopTracking(slots, fromNanos - MAX_TRACKED_FETCH_NANOS);
     }
 }

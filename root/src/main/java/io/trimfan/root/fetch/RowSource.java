@@ -17,9 +17,9 @@ public interface RowSource {
     /** Never blocks. */
     List<FetchPart<List<RowRead>>> startFetch(List<EntityKey> keys);
 
-    /** Returns the slot whose proofs apply to the entity. */
-    default int getSlot(EntityKey key) {
-        return 0;
+    /** See {@link FeatureStore#getShardCount}. */
+    default int getShardCount() {
+        return 1;
     }
 
     static RowSource of(FeatureStore store) {
@@ -30,8 +30,8 @@ public interface RowSource {
             }
 
             @Override
-            public int getSlot(EntityKey key) {
-                return store.getSlot(key);
+            public int getShardCount() {
+                return store.getShardCount();
             }
         };
     }

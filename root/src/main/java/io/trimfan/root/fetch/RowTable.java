@@ -9,7 +9,6 @@ import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.root.fetch.RowIndex.Descriptor;
 import io.trimfan.root.fetch.SlabRing.Slab;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +67,7 @@ final class RowTable {
         return entries;
     }
 
-    synchronized void putEntry(long id, int hashSlot, CacheEntry entry, long nowNanos) {
+    synchronized void putEntry(long id, int shard, CacheEntry entry, long nowNanos) {
         if (storage.shapes.getCount() == RowIndex.MAX_SHAPE_INDEX || storage.ring.getSequence() == Integer.MAX_VALUE) {
             index.clear();
             storage = new Storage(ringCapacityBytes);
@@ -80,7 +79,7 @@ final class RowTable {
                             0,
                             entry.currentNanos(),
                             entry.state(),
-                            hashSlot,
+                            shard,
                             ABSENT_SHAPE_INDEX,
                             SlabRing.NO_SEQUENCE,
                             0,
@@ -93,7 +92,7 @@ final class RowTable {
                 row.getRevision(),
                 entry.currentNanos(),
                 entry.state(),
-                hashSlot,
+                shard,
                 storage.shapes.addShape(row),
                 SlabRing.NO_SEQUENCE,
                 0,
@@ -130,31 +129,9 @@ final class RowTable {
         return popularIds.build().toArray();
     }
 
-    /** Lets the entries in {@code slots} that were fetched since {@code fromNanos} expire. Reads the whole index. */
-    void stopTracking(BitSet slots, long fromNanos) {
-        for (int position = 0; position < index.getPositionCount(); position++) {
-            if (isTrackedSince(index.readDescriptor(position, index.getId(position)), slots, fromNanos)) {
-                synchronized (this) {
-                    long id = index.getId(position);
-                    Descriptor descriptor = index.readDescriptor(position, id);
-                    if (descriptor != null && isTrackedSince(descriptor, slots, fromNanos)) {
-                        index.putDescriptor(id, descriptor.withState(State.EXPIRING, descriptor.nanos()), fromNanos);
-                    }
-                }
-            }
-        }
-    }
-
-    private static boolean isTrackedSince(@Nullable Descriptor descriptor, BitSet slots, long fromNanos) {
-        return descriptor != null
-                && descriptor.nanos() - fromNanos >= 0
-                && descriptor.state() == State.TRACKED
-                && slots.get(descriptor.hashSlot());
-    }
-
     private static long getCurrentNanos(Descriptor descriptor, FeedCoverage coverage) {
         return descriptor.state() == State.TRACKED
-                ? coverage.getProvenNanos(descriptor.hashSlot(), descriptor.nanos())
+                ? coverage.getProvenNanos(descriptor.shard(), descriptor.nanos())
                 : descriptor.nanos();
     }
 

@@ -6,7 +6,6 @@ import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -81,10 +80,6 @@ final class ScopeCache {
             long[] batch = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + CHANGE_BATCH_SIZE));
             refreshQueue.addPopularRows(loader.markChanged(batch, coverage));
         }
-    }
-
-    void stopTracking(BitSet slots, long fromNanos) {
-        loader.stopTracking(slots, fromNanos);
     }
 
     private CompletableFuture<?> refreshRows(long[] ids) {

@@ -11,11 +11,9 @@ import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.FetchPart;
 import io.trimfan.store.RowRead;
-import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.transport.ManualScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +24,8 @@ import org.junit.jupiter.api.Test;
 /** How a {@link RowCache} uses a change feed. Times are in milliseconds. */
 class RowCacheFeedTest {
     private static final RequiredGroups NO_GROUPS = new RequiredGroups(List.of(), List.of(), 0);
+
+    private static final int SHARD_COUNT = 2;
 
     private record Fetch(List<Long> ids, CompletableFuture<Row[]> result) {}
 
@@ -39,8 +39,8 @@ class RowCacheFeedTest {
                 }
 
                 @Override
-                public int getSlot(EntityKey key) {
-                    return (int) key.id() % 2;
+                public int getShardCount() {
+                    return SHARD_COUNT;
                 }
             },
             16 << 20,
@@ -84,14 +84,18 @@ class RowCacheFeedTest {
     }
 
     @Test
-    void proofAppliesOnlyToItsSlots() {
-        loadRows(1000, 1, 2);
-        BitSet slots = new BitSet();
-        slots.set(1);
-        cache.onProof(slots, 0, MILLISECONDS.toNanos(100_000));
+    void proofAppliesOnlyToItsShard() {
+        long[] ids = LongStream.range(0, 10).toArray();
+        loadRows(1000, ids);
+        cache.onProof(1, 0, MILLISECONDS.toNanos(100_000));
 
-        lookUpRows(100_000, 1, 2);
-        assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(2L));
+        lookUpRows(100_000, ids);
+        assertThat(fetches)
+                .extracting(Fetch::ids)
+                .containsExactly(LongStream.of(ids)
+                        .filter(id -> new EntityKey(Scope.CANDIDATE, id).computeShard(SHARD_COUNT) == 0)
+                        .boxed()
+                        .toList());
     }
 
     @Test
@@ -165,19 +169,6 @@ class RowCacheFeedTest {
     }
 
     @Test
-    void rollbackExemptsOnlyRecentAndPendingRowsFromProofs() {
-        loadRows(1000, 1);
-        loadRows(9500, 2);
-        lookUpRows(11_000, 3);
-        cache.onRollback(createAllSlots(), MILLISECONDS.toNanos(10_000));
-        completeFetches(7);
-        prove(0, 100_000);
-
-        lookUpRows(100_000, 1, 2, 3);
-        assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(2L, 3L));
-    }
-
-    @Test
     void hotRowGetsFewRevisionsAndIsNeverAMiss() {
         loadRows(0, 1);
         Set<Long> revisions = new HashSet<>();
@@ -243,13 +234,9 @@ class RowCacheFeedTest {
     }
 
     private void prove(long fromMillis, long toMillis) {
-        cache.onProof(createAllSlots(), MILLISECONDS.toNanos(fromMillis), MILLISECONDS.toNanos(toMillis));
-    }
-
-    private static BitSet createAllSlots() {
-        BitSet slots = new BitSet();
-        slots.set(0, ChangeListener.SLOT_COUNT);
-        return slots;
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            cache.onProof(shard, MILLISECONDS.toNanos(fromMillis), MILLISECONDS.toNanos(toMillis));
+        }
     }
 
     private CompletableFuture<Row[]> addFetch(long[] ids) {

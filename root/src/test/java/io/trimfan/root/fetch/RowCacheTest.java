@@ -18,7 +18,6 @@ import io.trimfan.transport.ManualScheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -202,7 +201,7 @@ class RowCacheTest {
         readFactory = row -> new RowRead(row, 0, true, null);
         lookUpRows(0, 1);
         completeFetches(7);
-        cache.onProof(BitSet.valueOf(new long[] {1}), 0, SECONDS.toNanos(2));
+        cache.onProof(0, 0, SECONDS.toNanos(2));
 
         assertThat(lookUpRows(SECONDS.toNanos(2), 1).getMissCount()).isOne();
     }

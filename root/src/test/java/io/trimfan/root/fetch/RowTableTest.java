@@ -35,7 +35,7 @@ class RowTableTest {
         for (int step = 0; step < 20_000; step++) {
             long nowNanos = MILLISECONDS.toNanos(10L * step);
             long id = random.nextLong(1 << random.nextInt(1, 13)) << 40;
-            CacheEntry actual = table.findEntries(new long[] {id}, FeedCoverage.NONE, nowNanos)[0];
+            CacheEntry actual = table.findEntries(new long[] {id}, new FeedCoverage(1), nowNanos)[0];
             if (actual != null) {
                 hitCount++;
                 assertEquivalent(actual, expectedEntries.get(id));
@@ -66,7 +66,7 @@ class RowTableTest {
             long nowNanos = MILLISECONDS.toNanos(10 * id);
             table.putEntry(id, 0, entry, nowNanos);
             if (id % 100 == 99) {
-                assertThat(table.findEntries(hotIds, FeedCoverage.NONE, nowNanos))
+                assertThat(table.findEntries(hotIds, new FeedCoverage(1), nowNanos))
                         .allMatch(found -> found.row().hasValues());
             }
         }
@@ -79,7 +79,7 @@ class RowTableTest {
         long[] ids = LongStream.range(0, 1_000_000 >> 7).toArray();
         Arrays.stream(ids).forEach(id -> table.putEntry(id, 0, createEntry(TestRows.createRow(id, 1100), 0), 0));
 
-        CacheEntry[] entries = table.findEntries(ids, FeedCoverage.NONE, 0);
+        CacheEntry[] entries = table.findEntries(ids, new FeedCoverage(1), 0);
         assertThat(Arrays.stream(entries).filter(Objects::nonNull).count()).isGreaterThan(ids.length * 98L / 100);
         assertThat(Arrays.stream(entries).limit(5000).filter(Objects::nonNull))
                 .noneMatch(entry -> entry.row().hasValues());
@@ -98,7 +98,7 @@ class RowTableTest {
             }
         });
         do {
-            CacheEntry[] entries = table.findEntries(ids, FeedCoverage.NONE, 0);
+            CacheEntry[] entries = table.findEntries(ids, new FeedCoverage(1), 0);
             for (int id = 0; id < ids.length; id++) {
                 if (entries[id] != null) {
                     long revision = entries[id].row().getRevision();
@@ -129,7 +129,7 @@ class RowTableTest {
                             .toList());
             table.putEntry(id, 0, createEntry(row, id), 0);
             if (id > RowIndex.MAX_SHAPE_INDEX - 100) {
-                assertEquivalent(table.findEntries(new long[] {id}, FeedCoverage.NONE, 0)[0], createEntry(row, id));
+                assertEquivalent(table.findEntries(new long[] {id}, new FeedCoverage(1), 0)[0], createEntry(row, id));
             }
         }
     }

@@ -11,6 +11,7 @@ import io.trimfan.store.EntityKey;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStoreContract;
 import io.trimfan.store.FetchPart;
+import io.trimfan.store.RecordingListener;
 import io.trimfan.store.RowRead;
 import io.trimfan.store.StoreScan;
 import io.trimfan.store.change.EntityChange;
@@ -99,6 +100,24 @@ class ReplicatedStoreTest extends FeatureStoreContract {
                         .mapToLong(Row::getRevision)
                         .toArray())
                 .isEqualTo(revisions);
+    }
+
+    @Test
+    void feedHasNoGapWhileEachVoterIsDown() throws IOException {
+        RecordingListener listener = new RecordingListener(store.getShardCount());
+        store.subscribe(listener);
+        long startNanos = listener.awaitProof(0);
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            nodes.stopNodes(nodeId, nodeId + 3);
+            writeRow(nodeId, createGroup("tags"));
+            nodes.startNodes(nodeId, nodeId + 3);
+            nodes.awaitWritable(nodeId, nodeId + 3);
+        }
+
+        listener.awaitCoverage(0, startNanos);
+        await().atMost(TestStore.TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(listener.getChangedIds(CANDIDATE)).containsOnly(1L, 2L, 3L));
     }
 
     @Test

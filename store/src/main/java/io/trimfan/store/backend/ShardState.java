@@ -1,15 +1,11 @@
 package io.trimfan.store.backend;
 
 import com.google.common.net.HostAndPort;
-import java.util.BitSet;
-import java.util.List;
 import java.util.Locale;
 
 /**
- * What a process knows about one shard of a Valkey or Redis store. A standalone server is one shard with every slot.
+ * What a process knows about a Valkey or Redis store, which is one shard.
  *
- * @param replicas those that the cluster has not declared failed; none for a standalone server
- * @param anchorSlot the slot of the shard's own keys
  * @param runId identifies one run of the primary; empty if it did not answer
  * @param generation changes whenever the shard's rows may have changed other than by a write: after a restart, a
  *     failover or a restore
@@ -17,15 +13,7 @@ import java.util.Locale;
  * @param detail why the shard is not proven
  */
 public record ShardState(
-        HostAndPort primary,
-        List<HostAndPort> replicas,
-        BitSet slots,
-        int anchorSlot,
-        Status status,
-        String runId,
-        long generation,
-        long provenNanos,
-        String detail) {
+        HostAndPort primary, Status status, String runId, long generation, long provenNanos, String detail) {
     /** Only a proven shard is read or written. */
     public enum Status {
         /** The server is a primary, no failover can have replaced it, and it has every acknowledged commit. */

@@ -44,9 +44,8 @@ public interface StoreBackend extends AutoCloseable {
      */
     List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable);
 
-    /** Returns the slot whose proofs apply to the entity. */
-    default int getSlot(EntityKey key) {
-        return 0;
+    default int getShardCount() {
+        return 1;
     }
 
     StoreScan openScan();

@@ -20,7 +20,6 @@ import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -58,14 +57,14 @@ public final class ReplicatedBackend implements StoreBackend {
     public List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable) {
         return FetchPart.startParts(
                 keys,
-                this::getSlot,
+                key -> key.computeShard(shards.size()),
                 Request.MAX_KEY_COUNT,
                 (shard, part) -> shards.get(shard).fetchRows(part, linearizable));
     }
 
     @Override
-    public int getSlot(EntityKey key) {
-        return key.computeShard(shards.size());
+    public int getShardCount() {
+        return shards.size();
     }
 
     /** Takes the first shard's answer that has the layout, so that a stalled shard does not delay the rows of the others. */
@@ -110,13 +109,7 @@ public final class ReplicatedBackend implements StoreBackend {
     @Override
     public FeedThread startFeed(ChangeListener listener) {
         for (ShardClient shard : shards) {
-            BitSet slots = new BitSet();
-            IntStream.range(0, ChangeListener.SLOT_COUNT)
-                    .filter(slot -> slot % shards.size() == shard.getShard())
-                    .forEach(slots::set);
-            connector
-                    .getScheduler()
-                    .execute(new ShardFeed(shard, slots, listener, connector.getScheduler())::pollChanges);
+            connector.getScheduler().execute(new ShardFeed(shard, listener, connector.getScheduler())::pollChanges);
         }
         return new FeedThread(_ -> new ChangeFeed() {
             @Override

@@ -9,7 +9,6 @@ import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
 import io.trimfan.transport.Scheduler;
-import java.util.BitSet;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +24,6 @@ final class ShardFeed {
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
     private final ShardClient shard;
-    private final BitSet slots;
     private final ChangeListener listener;
     private final Scheduler scheduler;
     private long lastIndex = Request.ReadChanges.NO_INDEX;
@@ -33,9 +31,8 @@ final class ShardFeed {
     /** The feed has reported, or will report, every change that was committed after this time. */
     private long startNanos;
 
-    ShardFeed(ShardClient shard, BitSet slots, ChangeListener listener, Scheduler scheduler) {
+    ShardFeed(ShardClient shard, ChangeListener listener, Scheduler scheduler) {
         this.shard = shard;
-        this.slots = slots;
         this.listener = listener;
         this.scheduler = scheduler;
     }
@@ -73,7 +70,7 @@ final class ShardFeed {
         lastIndex = changes.index();
         long provenNanos = sentNanos - changes.ageNanos();
         if (changes.complete() && provenNanos - startNanos >= 0) {
-            listener.onProof(slots, startNanos, provenNanos);
+            listener.onProof(shard.getShard(), startNanos, provenNanos);
         }
     }
 }

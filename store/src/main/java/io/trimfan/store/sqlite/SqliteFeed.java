@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -41,7 +40,6 @@ public final class SqliteFeed implements ChangeFeed {
     private final Connector connector;
     private final Function<Scope, String> tableByScope;
     private final ChangeListener listener;
-    private final BitSet allSlots = new BitSet();
     private @Nullable Connection connection;
     private @Nullable Position position;
     private boolean failing;
@@ -50,7 +48,6 @@ public final class SqliteFeed implements ChangeFeed {
         this.connector = connector;
         this.tableByScope = tableByScope;
         this.listener = listener;
-        allSlots.set(0, ChangeListener.SLOT_COUNT);
     }
 
     @Override
@@ -112,7 +109,7 @@ public final class SqliteFeed implements ChangeFeed {
         if (sequence != lastSequence || readSchemaVersion(statement) != previous.schemaVersion) {
             return null;
         }
-        listener.onProof(allSlots, previous.nanos, startNanos);
+        listener.onProof(0, previous.nanos, startNanos);
         return new Position(previous.schemaVersion, sequence, startNanos);
     }
 

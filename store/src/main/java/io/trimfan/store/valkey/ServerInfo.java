@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A server's reply to {@code INFO}. A replication ID and an offset identify one version of a shard's data. */
+/** A server's reply to {@code INFO}. */
 record ServerInfo(Map<String, String> fields) {
     static final String REPLICATION_SECTION = "replication";
 
@@ -56,10 +56,6 @@ record ServerInfo(Map<String, String> fields) {
 
     String getReplicationId() {
         return getField("master_replid");
-    }
-
-    long getOffset() {
-        return Long.parseLong(getField("master_repl_offset"));
     }
 
     /** Counts the connected replicas, including those that are still synchronizing. */

@@ -7,7 +7,7 @@ import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.protocol.ProtocolVersion;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.store.feed.FeedSource.Position;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.FeedSource.Sink;
 import io.trimfan.store.feed.FeedSource.Subscription;
 import java.util.List;
@@ -29,7 +29,7 @@ record TrackingSubscription(ValkeyConnection connection) implements Subscription
             }
         });
         String[] prefixes =
-                ChangedKeys.SCOPES.stream().map(ValkeyKeys::getRowPrefix).toArray(String[]::new);
+                ValkeyKeys.SCOPES.stream().map(ValkeyKeys::getRowPrefix).toArray(String[]::new);
         return connection
                 .getCommands()
                 .clientTracking(TrackingArgs.Builder.enabled().bcast().prefixes(prefixes))
@@ -60,15 +60,30 @@ record TrackingSubscription(ValkeyConnection connection) implements Subscription
         }
         // A flush, which also begins a replica's full resynchronization, has null in place of the keys.
         if (message.getContent(ByteArrayCodec.INSTANCE::decodeKey).getLast() instanceof List<?> keys) {
-            ChangedKeys.reportKeys(keys.stream().map(byte[].class::cast).toList(), sink);
+            for (Scope scope : ValkeyKeys.SCOPES) {
+                long[] ids = ValkeyKeys.parseIds(keys.stream().map(byte[].class::cast), ValkeyKeys.getRowPrefix(scope))
+                        .toArray();
+                if (ids.length > 0) {
+                    sink.onChanges(scope, ids);
+                }
+            }
         } else {
             sink.onReset();
         }
     }
 
+    /**
+     * Takes two round trips. A server sends the keys that it changed after the replies of the same iteration of its event
+     * loop, so only the second reply is certain to follow every key that changed before the first.
+     */
     @Override
-    public CompletableFuture<Position> synchronize() {
-        return ValkeyFeedSource.fetchPosition(connection);
+    public CompletableFuture<String> synchronize() {
+        return connection
+                .getCommands()
+                .ping()
+                .thenCompose(_ -> connection.getCommands().ping())
+                .thenApply(_ -> connection.getRunId())
+                .toCompletableFuture();
     }
 
     @Override

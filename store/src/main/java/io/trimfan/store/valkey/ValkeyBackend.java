@@ -23,7 +23,7 @@ import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedSource;
 import io.trimfan.store.feed.FeedThread;
-import io.trimfan.store.feed.ShardedFeed;
+import io.trimfan.store.feed.ServerFeed;
 import io.trimfan.store.valkey.ValkeyNode.Purpose;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -189,7 +189,7 @@ public final class ValkeyBackend implements StoreBackend {
         FeedSource source = new ValkeyFeedSource(node);
         return feedKind == FeedKind.OFF
                 ? null
-                : new FeedThread(executor -> new ShardedFeed(source, listener, executor, System::nanoTime));
+                : new FeedThread(executor -> new ServerFeed(source, listener, executor, System::nanoTime));
     }
 
     @Override

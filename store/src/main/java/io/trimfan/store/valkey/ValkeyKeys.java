@@ -3,17 +3,21 @@ package io.trimfan.store.valkey;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.lettuce.core.KeyValue;
-import io.lettuce.core.cluster.SlotHash;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.EntityKey;
 import io.trimfan.store.change.StoredEntity;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The key space. The text in braces has no meaning, but existing stores have it. */
-public final class ValkeyKeys {
+final class ValkeyKeys {
+    static final List<Scope> SCOPES = List.of(Scope.USER, Scope.CANDIDATE);
+
     /** A hash of layouts by hexadecimal ID. */
     static final byte[] LAYOUTS = encodeText("trimfan:layouts");
 
@@ -58,8 +62,13 @@ public final class ValkeyKeys {
                 .toList();
     }
 
-    public static int getSlot(Scope scope, long id) {
-        return SlotHash.getSlot(encodeRowKey(scope, id));
+    /** Ignores any key that is not {@code prefix} and an ID. */
+    static LongStream parseIds(Stream<byte[]> keys, String prefix) {
+        return keys.map(key -> new String(key, US_ASCII))
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> Longs.tryParse(name.substring(prefix.length())))
+                .filter(Objects::nonNull)
+                .mapToLong(Long::longValue);
     }
 
     static EntityKey decodeRowKey(byte[] key) {

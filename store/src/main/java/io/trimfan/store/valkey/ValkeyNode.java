@@ -13,7 +13,6 @@ import io.trimfan.store.backend.ShardState.Status;
 import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.valkey.NodeMonitor.Proof;
 import io.trimfan.store.valkey.ValkeyConnector.Timeouts;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -94,15 +93,7 @@ final class ValkeyNode implements AutoCloseable {
     ShardState getState() {
         Proof proof = monitor.getLatestProof();
         return new ShardState(
-                address,
-                List.of(),
-                ValkeyFeedSource.createAllSlots(),
-                0,
-                proof.status(),
-                proof.getRunId(),
-                proof.generation(),
-                proof.requestNanos(),
-                proof.detail());
+                address, proof.status(), proof.getRunId(), proof.generation(), proof.requestNanos(), proof.detail());
     }
 
     HostAndPort getAddress() {

@@ -3,7 +3,6 @@ package io.trimfan.store.valkey;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Longs;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanIterator;
@@ -27,7 +26,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -47,7 +45,7 @@ public final class ValkeyScan implements StoreScan {
     private final RedisClusterCommands<byte[], byte[]> commands;
     private final Runnable closer;
     private final Set<ByteBuffer> commitCounts;
-    private final Iterator<Scope> scopes = ChangedKeys.SCOPES.iterator();
+    private final Iterator<Scope> scopes = ValkeyKeys.SCOPES.iterator();
     private Scope scope = Scope.USER;
     private long[] ids = {};
     private int offset;
@@ -160,10 +158,7 @@ public final class ValkeyScan implements StoreScan {
     }
 
     private LongStream scanIds(String prefix) {
-        return scanKeys(prefix)
-                .map(key -> Longs.tryParse(new String(key, US_ASCII).substring(prefix.length())))
-                .filter(Objects::nonNull)
-                .mapToLong(Long::longValue);
+        return ValkeyKeys.parseIds(scanKeys(prefix), prefix);
     }
 
     private Stream<byte[]> scanKeys(String prefix) {

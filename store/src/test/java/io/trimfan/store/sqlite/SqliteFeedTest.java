@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SqliteFeedTest {
-    private final RecordingListener listener = new RecordingListener();
+    private final RecordingListener listener = new RecordingListener(1);
 
     @TempDir
     Path directory;

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ValkeyFeedTest {
     private static final long ID = 1;
 
-    private final RecordingListener listener = new RecordingListener();
+    private final RecordingListener listener = new RecordingListener(1);
 
     @TempDir
     Path directory;

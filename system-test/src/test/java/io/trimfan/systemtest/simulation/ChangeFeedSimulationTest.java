@@ -1,7 +1,6 @@
 package io.trimfan.systemtest.simulation;
 
-import static io.trimfan.systemtest.simulation.SimulatedShards.ENTITY_COUNT;
-import static io.trimfan.systemtest.simulation.SimulatedShards.SHARD_COUNT;
+import static io.trimfan.systemtest.simulation.SimulatedPrimary.ENTITY_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,15 +11,9 @@ import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
-import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.fetch.ValueDemand;
-import io.trimfan.store.EntityKey;
-import io.trimfan.store.FetchPart;
-import io.trimfan.store.RowRead;
 import io.trimfan.store.feed.ChangeFeed;
-import io.trimfan.store.feed.ShardedFeed;
-import io.trimfan.store.valkey.ValkeyKeys;
-import io.trimfan.systemtest.simulation.SimulatedShards.Shard;
+import io.trimfan.store.feed.ServerFeed;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -38,21 +31,14 @@ class ChangeFeedSimulationTest {
     private static final long PROMISED_BOUND_NANOS = SECONDS.toNanos(30);
 
     enum Fault {
-        LOST_PRIMARY_CONNECTION,
-        LOST_REPLICA_CONNECTION,
-        REPLICA_RESYNCHRONIZATION,
-        FAILOVER,
-        FAILOVER_THAT_LOSES_WRITES,
-        PLANNED_FAILOVER,
         PAUSED_ROOT,
         ISOLATED_ROOT,
         // Each of these leaves a gap.
-        LOST_CONNECTIONS,
-        LOST_CONNECTION_AND_RESYNCHRONIZATION,
-        RESTORE,
-        RESHARDING,
-        /** Not drawn at random: only a standalone server has SWAPDB, and no feed continues across its failover. */
-        SILENT_RESTORE
+        LOST_CONNECTION,
+        RESTART_WITH_OLD_DATA,
+        FAILOVER_THAT_LOSES_WRITES,
+        RESYNCHRONIZATION,
+        SWAPPED_DATABASE
     }
 
     @Test
@@ -69,11 +55,11 @@ class ChangeFeedSimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(from = "LOST_PRIMARY_CONNECTION", to = "ISOLATED_ROOT")
+    @EnumSource(to = "ISOLATED_ROOT")
     void singleFaultLeavesUnchangedRowsCached(Fault fault) {
         Simulation simulation = new Simulation(2);
         simulation.runTraffic(60_000);
-        simulation.injectFault(fault, simulation.store.shards.getFirst());
+        simulation.injectFault(fault);
         simulation.runTraffic(90_000);
 
         assertThat(simulation.maxStalenessNanos).isLessThan(PROMISED_BOUND_NANOS);
@@ -81,11 +67,11 @@ class ChangeFeedSimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(from = "LOST_CONNECTIONS")
+    @EnumSource(from = "LOST_CONNECTION")
     void gapMakesRowsExpire(Fault fault) {
         Simulation simulation = new Simulation(3);
         simulation.runTraffic(60_000);
-        simulation.injectFault(fault, simulation.store.shards.getFirst());
+        simulation.injectFault(fault);
         simulation.runTraffic(90_000);
 
         assertThat(simulation.maxStalenessNanos).isLessThan(PROMISED_BOUND_NANOS);
@@ -99,9 +85,7 @@ class ChangeFeedSimulationTest {
         RandomGenerator random = simulation.random;
         for (int step = 0; step < 12; step++) {
             simulation.runTraffic(random.nextLong(1L << random.nextInt(8, 17)));
-            simulation.injectFault(
-                    Fault.values()[random.nextInt(Fault.values().length - 1)],
-                    simulation.store.shards.get(random.nextInt(SHARD_COUNT)));
+            simulation.injectFault(Fault.values()[random.nextInt(Fault.values().length)]);
         }
         simulation.runTraffic(100_000);
         assertThat(simulation.maxStalenessNanos).isLessThan(PROMISED_BOUND_NANOS);
@@ -122,7 +106,7 @@ class ChangeFeedSimulationTest {
 
         final EventQueue events = new EventQueue();
         final RandomGenerator random;
-        final SimulatedShards store;
+        final SimulatedPrimary store;
         final SimulatedProcess root;
         final RowCache cache;
         long maxStalenessNanos;
@@ -131,28 +115,20 @@ class ChangeFeedSimulationTest {
 
         Simulation(long seed) {
             random = new SplittableRandom(seed);
-            store = new SimulatedShards(events, random);
+            store = new SimulatedPrimary(events, random);
             root = new SimulatedProcess("root", events, random);
             var rowSource = store.createRowSource(root);
             cache = new RowCache(
-                    new RowSource() {
-                        @Override
-                        public List<FetchPart<List<RowRead>>> startFetch(List<EntityKey> keys) {
-                            unchangedRowReadCount += keys.stream()
-                                    .filter(key -> key.id() >= ENTITY_COUNT - UNCHANGED_ROW_COUNT)
-                                    .count();
-                            return rowSource.startFetch(keys);
-                        }
-
-                        @Override
-                        public int getSlot(EntityKey key) {
-                            return ValkeyKeys.getSlot(key.scope(), key.id());
-                        }
+                    keys -> {
+                        unchangedRowReadCount += keys.stream()
+                                .filter(key -> key.id() >= ENTITY_COUNT - UNCHANGED_ROW_COUNT)
+                                .count();
+                        return rowSource.startFetch(keys);
                     },
                     4 << 20,
                     root,
                     new SimpleMeterRegistry());
-            pollFeed(new ShardedFeed(store.createFeedSource(root), cache, root, root::getNanoTime));
+            pollFeed(new ServerFeed(store.createFeedSource(root), cache, root, root::getNanoTime));
             events.advanceMillis(2000);
         }
 
@@ -164,37 +140,18 @@ class ChangeFeedSimulationTest {
             events.advanceMillis(millis);
         }
 
-        void injectFault(Fault fault, Shard shard) {
+        void injectFault(Fault fault) {
             switch (fault) {
-                case LOST_PRIMARY_CONNECTION -> shard.primary.closeConnections();
-                case LOST_REPLICA_CONNECTION -> shard.replica.closeConnections();
-                case REPLICA_RESYNCHRONIZATION -> shard.resynchronizeReplica();
-                case FAILOVER -> shard.failOver();
-                case FAILOVER_THAT_LOSES_WRITES -> {
-                    shard.stallReplication(5000);
-                    changeRows();
-                    runTraffic(4000);
-                    shard.failOver();
-                }
-                case PLANNED_FAILOVER -> shard.switchRoles();
                 case PAUSED_ROOT -> root.pauseMillis(15_000);
                 case ISOLATED_ROOT -> root.isolateMillis(15_000);
-                case LOST_CONNECTIONS -> {
-                    shard.primary.closeConnections();
-                    shard.replica.closeConnections();
+                case LOST_CONNECTION -> store.server.closeConnections();
+                case RESTART_WITH_OLD_DATA -> {
+                    store.server.closeConnections();
+                    store.replaceServer();
                 }
-                case LOST_CONNECTION_AND_RESYNCHRONIZATION -> {
-                    shard.primary.closeConnections();
-                    changeRows();
-                    shard.resynchronizeReplica();
-                }
-                case RESTORE -> shard.restoreBackup(true);
-                case SILENT_RESTORE -> shard.restoreBackup(false);
-                case RESHARDING ->
-                    store.migrateSlots(
-                            shard,
-                            store.shards.get((store.shards.indexOf(shard) + SHARD_COUNT - 1) % SHARD_COUNT),
-                            random.nextBoolean() ? 200 : 50_000);
+                case FAILOVER_THAT_LOSES_WRITES -> store.replaceServer();
+                case RESYNCHRONIZATION -> store.reloadData();
+                case SWAPPED_DATABASE -> store.swapDatabase();
             }
             changeRows();
         }

@@ -15,7 +15,6 @@ import io.trimfan.store.feed.ChangeListener;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +64,7 @@ final class SimulatedStore implements RowSource {
         stalledFetch = new CompletableFuture<>();
     }
 
-    /** The feed proves nothing while the store is down. {@link SimulatedShards} has a feed with faults of its own. */
+    /** The feed proves nothing while the store is down. {@link SimulatedPrimary} has a feed with faults of its own. */
     void subscribe(SimulatedProcess process, ChangeListener listener) {
         subscribers.add(new Subscriber(process, listener));
         scheduleProof(process, listener);
@@ -75,9 +74,9 @@ final class SimulatedStore implements RowSource {
         long fromNanos = process.getNanoTime();
         events.scheduleAfterMillis(500, () -> {
             long toNanos = process.getNanoTime();
-            BitSet slots = new BitSet();
-            slots.set(0, available && !stalled ? ChangeListener.SLOT_COUNT : 0);
-            process.execute(() -> listener.onProof(slots, fromNanos, toNanos));
+            if (available && !stalled) {
+                process.execute(() -> listener.onProof(0, fromNanos, toNanos));
+            }
             if (!process.crashed) {
                 scheduleProof(process, listener);
             }

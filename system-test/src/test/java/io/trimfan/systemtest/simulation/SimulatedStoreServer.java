@@ -1,13 +1,10 @@
 package io.trimfan.systemtest.simulation;
 
-import com.google.common.net.HostAndPort;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.feed.FeedSource.Position;
 import io.trimfan.store.feed.FeedSource.Sink;
 import io.trimfan.store.feed.FeedSource.Subscription;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,24 +15,18 @@ import java.util.random.RandomGenerator;
 final class SimulatedStoreServer {
     record Change(long id, long revision) {}
 
-    final HostAndPort address;
     final String runId;
     final List<Change> history = new ArrayList<>();
-    String replicationId;
-    /** Empty for a replica. */
-    BitSet stableSlots = new BitSet();
 
     private final EventQueue events;
     private final RandomGenerator random;
     private final Map<Long, Long> revisionById = new HashMap<>();
     private final List<Connection> connections = new ArrayList<>();
 
-    SimulatedStoreServer(HostAndPort address, EventQueue events, RandomGenerator random) {
-        this.address = address;
+    SimulatedStoreServer(EventQueue events, RandomGenerator random) {
         this.events = events;
         this.random = random;
         runId = Long.toHexString(random.nextLong());
-        replicationId = runId;
     }
 
     long getRevision(long id) {
@@ -85,11 +76,10 @@ final class SimulatedStoreServer {
         }
 
         @Override
-        public CompletableFuture<Position> synchronize() {
-            CompletableFuture<Position> reply = new CompletableFuture<>();
+        public CompletableFuture<String> synchronize() {
+            CompletableFuture<String> reply = new CompletableFuture<>();
             events.scheduleAfterMillis(random.nextInt(5), () -> {
-                Position position = new Position(runId, replicationId, history.size(), (BitSet) stableSlots.clone());
-                send(() -> reply.complete(position));
+                send(() -> reply.complete(runId));
                 root.runAt(lastArrivalNanos, () -> reply.completeExceptionally(new IOException("connection reset")));
             });
             return reply;
