@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>trimfan-ingest</artifactId>
-  <description>Feature file readers and the bulk loader.</description>
+  <description>Feature file readers, the bulk loader, and backups and copies of stores.</description>
 
   <dependencies>
     <dependency>
@@ -51,6 +51,13 @@
     <dependency>
       <groupId>io.trimfan</groupId>
       <artifactId>trimfan-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-store</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

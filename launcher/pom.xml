@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-ingest</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
       <artifactId>trimfan-registry</artifactId>
       <version>${project.version}</version>
     </dependency>

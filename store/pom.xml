@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>trimfan-store</artifactId>
-  <description>Feature stores: SQLite, Valkey and Redis.</description>
+  <description>The clients of feature stores: the replicated store, SQLite, Valkey and Redis.</description>
 
   <dependencies>
     <dependency>
@@ -79,7 +79,7 @@
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
-            <!-- The store server's tests reuse FeatureStoreContract. -->
+            <!-- Other modules' tests reuse FeatureStoreContract. -->
             <goals><goal>test-jar</goal></goals>
             <configuration><skip>false</skip></configuration>
           </execution>

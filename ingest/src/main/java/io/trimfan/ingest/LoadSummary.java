@@ -1,6 +1,6 @@
 package io.trimfan.ingest;
 
-import io.trimfan.store.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeOutcome;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

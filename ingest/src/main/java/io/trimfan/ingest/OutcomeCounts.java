@@ -1,7 +1,7 @@
 package io.trimfan.ingest;
 
+import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.store.PendingWrite;
-import io.trimfan.store.change.ChangeOutcome;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;

@@ -5,10 +5,10 @@ import static io.trimfan.ingest.TestLoad.CTR;
 import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.ingest.EventOptions.Nulls;
 import io.trimfan.ingest.EventOptions.Operation;
-import io.trimfan.store.change.ChangeOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -7,6 +7,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.StoreMember;
+import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.state.SnapshotFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

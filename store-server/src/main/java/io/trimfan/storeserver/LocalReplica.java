@@ -8,6 +8,7 @@ import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.raft.RaftReplica;
 import io.trimfan.storeserver.raft.ReplicaEvents;
 import io.trimfan.storeserver.state.ShardReader;
+import io.trimfan.storeserver.state.ShardReplica;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,7 @@
 package io.trimfan.storeserver;
 
 import io.trimfan.store.member.StoreMember;
+import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.raft.PeerState;
 import java.util.Collection;
 import java.util.Comparator;

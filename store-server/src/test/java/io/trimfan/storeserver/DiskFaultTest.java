@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.Tags;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.Role;
+import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.raft.ReplicaEvents;
 import java.io.IOException;

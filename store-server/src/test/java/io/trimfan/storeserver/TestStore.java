@@ -7,6 +7,8 @@ import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.store.replicated.ReplicatedUri;
+import io.trimfan.storeserver.config.StoreNodeOptions;
+import io.trimfan.storeserver.state.ShardReplica;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;

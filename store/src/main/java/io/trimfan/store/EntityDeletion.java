@@ -1,8 +1,8 @@
 package io.trimfan.store;
 
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.backend.RowChange;
-import io.trimfan.store.change.EntityChange;
 import java.util.List;
 
 /** The deletion of every group of one entity, except those whose last write has a later event time. */

@@ -1,8 +1,8 @@
 package io.trimfan.store;
 
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.backend.RowChange;
-import io.trimfan.store.change.EntityChange;
 
 /** A change of one entity, as a client asks for it. */
 public sealed interface EntityEvent permits EntityWrite, EntityUpdate, EntityDeletion {

@@ -2,12 +2,12 @@ package io.trimfan.store;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.FeatureAssignment;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.store.backend.RowChange;
-import io.trimfan.store.change.EntityChange;
-import io.trimfan.store.change.FeatureAssignment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,13 +2,16 @@ package io.trimfan.store;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import io.trimfan.node.Credentials;
+import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.ShardState;
+import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.backend.StoreUri;
-import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.replicated.ReplicatedBackend;
 import io.trimfan.store.replicated.ReplicatedUri;

@@ -1,6 +1,6 @@
 package io.trimfan.store;
 
-import io.trimfan.store.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeOutcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;

@@ -3,6 +3,7 @@ package io.trimfan.store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.backend.LayoutCache;

@@ -11,8 +11,10 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
@@ -20,10 +22,7 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
-import io.trimfan.node.Credentials;
-import io.trimfan.store.change.ChangeOutcome;
-import io.trimfan.store.transfer.EntityCounts;
-import io.trimfan.store.transfer.StoreTransfer;
+import io.trimfan.store.backend.StoreScan;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,6 +119,12 @@ public abstract class FeatureStoreContract {
         assertThat(awaitResult(store.deleteEntities(CANDIDATE, new long[] {7}))).isOne();
     }
 
+    public static void importEntities(StoreScan scan, FeatureStore target) {
+        for (List<EntityChange> page = scan.readEntities(); !page.isEmpty(); page = scan.readEntities()) {
+            awaitResult(target.importEntities(scan.readLayouts(), page));
+        }
+    }
+
     public long writeRow(long id, PackedGroup... groups) {
         return awaitResult(store.writeRows(CANDIDATE, createWrites(id, 1, groups)))[0];
     }
@@ -176,7 +181,7 @@ public abstract class FeatureStoreContract {
         }
     }
 
-    private static EntityWrite createEvent(
+    public static EntityWrite createEvent(
             long id, long eventTimeMillis, Map<String, Long> ttlSeconds, PackedGroup... groups) {
         return new EntityWrite(id, List.of(groups), eventTimeMillis, ttlSeconds);
     }
@@ -186,7 +191,7 @@ public abstract class FeatureStoreContract {
         return awaitResult(store.submitRows(CANDIDATE, List.of(events)).outcomes());
     }
 
-    private static Map<Long, String> scanEntities(FeatureStore source) {
+    public static Map<Long, String> scanEntities(FeatureStore source) {
         Map<Long, String> entities = new HashMap<>();
         try (StoreScan scan = source.openScan()) {
             for (var page = scan.readEntities(); !page.isEmpty(); page = scan.readEntities()) {
@@ -270,13 +275,10 @@ public abstract class FeatureStoreContract {
     }
 
     @Test
-    void copyAndBackupKeepRevisionsEventTimesTombstonesAndExpiry(@TempDir Path transferDirectory) {
+    void importAndScanKeepRevisionsEventTimesTombstonesAndExpiry(@TempDir Path transferDirectory) {
         String sourceUri = "sqlite:" + transferDirectory.resolve("source");
-        String restoredUri = "sqlite:" + transferDirectory.resolve("restored");
-        Path backup = transferDirectory.resolve("backup");
         long nowMillis = System.currentTimeMillis();
-        try (FeatureStore source = FeatureStore.open(sourceUri);
-                FeatureStore restored = FeatureStore.open(restoredUri)) {
+        try (FeatureStore source = FeatureStore.open(sourceUri)) {
             var _ = source.writeRows(
                     USER, createWrites(-1, 1, packValues(Feature.of("age", USER, ValueType.INT32), 30)));
             var _ = source.writeRows(CANDIDATE, createWrites(0, 3000, createGroup("tags", new long[100])));
@@ -287,13 +289,11 @@ public abstract class FeatureStoreContract {
                                     new EntityDeletion(2, nowMillis)))
                     .outcomes());
 
-            assertThat(List.of(
-                            StoreTransfer.copyStores(List.of(sourceUri), uri, Credentials.NONE),
-                            StoreTransfer.createBackup(uri, backup, Credentials.NONE),
-                            StoreTransfer.restoreBackup(backup, Catalog.EMPTY, restoredUri, Credentials.NONE)))
-                    .containsOnly(new EntityCounts(1, 2999, 1));
+            try (StoreScan scan = source.openScan()) {
+                importEntities(scan, store);
+            }
 
-            assertThat(scanEntities(restored)).isEqualTo(scanEntities(source));
+            assertThat(scanEntities(store)).hasSize(3001).isEqualTo(scanEntities(source));
         }
     }
 

@@ -2,6 +2,7 @@ package io.trimfan.store;
 
 import static org.awaitility.Awaitility.await;
 
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.valkey.ValkeyServer;

@@ -3,6 +3,7 @@ package io.trimfan.store;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.backend.LayoutCache;

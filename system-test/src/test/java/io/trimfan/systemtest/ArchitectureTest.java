@@ -1,6 +1,5 @@
 package io.trimfan.systemtest;
 
-import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -30,11 +29,12 @@ class ArchitectureTest {
             model          | core
             node           | core
             store          | core node transport
-            ingest         | core store
+            ingest         | core node store
+            storeserver    | core node transport store
             transport      | core node reuse
             registry       | core node
             registryserver | core node registry
-            launcher       | core node registry store
+            launcher       | core node registry store ingest
             leaf           | core node registry transport model reuse
             root           | core node registry transport store api reuse
             bench          | core node registry store api client model launcher
@@ -55,12 +55,7 @@ class ArchitectureTest {
 
     @Test
     void packagesHaveNoCycle() {
-        slices().matching("io.trimfan.(**)")
-                .that(describe(
-                        "are outside the store", slice -> !slice.getNamePart(1).startsWith("store")))
-                .should()
-                .beFreeOfCycles()
-                .check(CLASSES);
+        slices().matching("io.trimfan.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

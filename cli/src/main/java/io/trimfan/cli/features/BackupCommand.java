@@ -1,8 +1,8 @@
 package io.trimfan.cli.features;
 
 import io.trimfan.cli.option.OutputOption;
-import io.trimfan.store.transfer.EntityCounts;
-import io.trimfan.store.transfer.StoreTransfer;
+import io.trimfan.ingest.transfer.EntityCounts;
+import io.trimfan.ingest.transfer.StoreTransfer;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

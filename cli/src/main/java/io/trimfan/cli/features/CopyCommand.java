@@ -2,8 +2,8 @@ package io.trimfan.cli.features;
 
 import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
-import io.trimfan.store.transfer.EntityCounts;
-import io.trimfan.store.transfer.StoreTransfer;
+import io.trimfan.ingest.transfer.EntityCounts;
+import io.trimfan.ingest.transfer.StoreTransfer;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

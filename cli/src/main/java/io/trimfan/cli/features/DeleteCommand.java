@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.ingest.EventOptions;
 import io.trimfan.ingest.EventOptions.Operation;
 import io.trimfan.ingest.FeatureLoader;
@@ -19,7 +20,6 @@ import io.trimfan.ingest.file.ReadOptions;
 import io.trimfan.store.EntityDeletion;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
-import io.trimfan.store.change.ChangeOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package io.trimfan.cli.features;
 
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.ingest.transfer.EntityCounts;
+import io.trimfan.ingest.transfer.StoreTransfer;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;
-import io.trimfan.store.transfer.EntityCounts;
-import io.trimfan.store.transfer.StoreTransfer;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -5,7 +5,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.StoreNode;
-import io.trimfan.storeserver.StoreNodeOptions;
+import io.trimfan.storeserver.config.StoreNodeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.trimfan.root.fetch;
 
-import io.trimfan.store.EntityKey;
+import io.trimfan.core.change.EntityKey;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

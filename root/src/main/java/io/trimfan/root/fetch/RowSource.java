@@ -1,11 +1,11 @@
 package io.trimfan.root.fetch;
 
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
-import io.trimfan.store.EntityKey;
 import io.trimfan.store.FeatureStore;
-import io.trimfan.store.FetchPart;
 import io.trimfan.store.RowRead;
+import io.trimfan.store.backend.FetchPart;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

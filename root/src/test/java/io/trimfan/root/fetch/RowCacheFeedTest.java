@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
-import io.trimfan.store.EntityKey;
-import io.trimfan.store.FetchPart;
 import io.trimfan.store.RowRead;
+import io.trimfan.store.backend.FetchPart;
 import io.trimfan.transport.ManualScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;

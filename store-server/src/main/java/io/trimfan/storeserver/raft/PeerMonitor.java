@@ -8,7 +8,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.StoreMember;
-import io.trimfan.storeserver.StoreNodeOptions;
+import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.peer.PeerMethod;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.trimfan.storeserver.raft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.trimfan.storeserver.ShardReplica.Proof;
+import io.trimfan.storeserver.state.ShardReplica.Proof;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

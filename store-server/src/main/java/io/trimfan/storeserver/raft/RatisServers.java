@@ -2,7 +2,7 @@ package io.trimfan.storeserver.raft;
 
 import com.google.common.base.Preconditions;
 import io.trimfan.store.member.NodeIdentity;
-import io.trimfan.storeserver.StoreNodeOptions;
+import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.state.ShardStateMachine;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -6,11 +6,11 @@ import com.google.common.collect.Queues;
 import com.google.common.collect.Sets;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.store.change.ChangeBatch;
-import io.trimfan.storeserver.ShardReplica.Commit;
+import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.storeserver.peer.PeerMethod;
 import io.trimfan.storeserver.state.BatchResults;
 import io.trimfan.storeserver.state.ByteStrings;
+import io.trimfan.storeserver.state.ShardReplica.Commit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,7 +59,7 @@ public final class WriteForwarder implements AutoCloseable {
         Thread.ofPlatform().name("store-forwarder").daemon().start(this::forwardBatches);
     }
 
-    /** See {@link io.trimfan.storeserver.ShardReplica#submitBatch}. Throws if the batch is refused at once. */
+    /** See {@link io.trimfan.storeserver.state.ShardReplica#submitBatch}. Throws if the batch is refused at once. */
     public CompletableFuture<Commit> submitBatch(byte[] encodedBatch) {
         if (encodedBatch.length > ChangeBatch.MAX_BYTES) {
             throw new TrimfanException(

@@ -2,8 +2,8 @@ package io.trimfan.storeserver.state;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.store.change.ChangeOutcome;
-import io.trimfan.storeserver.ShardReplica.Commit;
+import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.storeserver.state.ShardReplica.Commit;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.trimfan.storeserver.state;
 
-import io.trimfan.storeserver.ShardReplica.ChangePage;
-import io.trimfan.storeserver.ShardReplica.ChangedEntity;
-import io.trimfan.storeserver.ShardReplica.Proof;
+import io.trimfan.storeserver.state.ShardReplica.ChangePage;
+import io.trimfan.storeserver.state.ShardReplica.ChangedEntity;
+import io.trimfan.storeserver.state.ShardReplica.Proof;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

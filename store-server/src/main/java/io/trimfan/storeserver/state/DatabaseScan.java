@@ -1,9 +1,9 @@
 package io.trimfan.storeserver.state;
 
-import io.trimfan.store.change.ChangeBatch;
-import io.trimfan.store.change.EntityChange;
-import io.trimfan.store.change.StoredEntity;
-import io.trimfan.storeserver.ShardReplica.Scan;
+import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.StoredEntity;
+import io.trimfan.storeserver.state.ShardReplica.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

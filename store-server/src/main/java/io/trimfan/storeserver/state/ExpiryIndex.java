@@ -1,8 +1,8 @@
 package io.trimfan.storeserver.state;
 
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.change.EntityChange;
-import io.trimfan.store.change.StoredEntity;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

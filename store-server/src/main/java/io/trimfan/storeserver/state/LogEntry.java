@@ -2,7 +2,7 @@ package io.trimfan.storeserver.state;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.store.change.ChangeBatch;
+import io.trimfan.core.change.ChangeBatch;
 import java.nio.ByteBuffer;
 import java.util.List;
 

@@ -3,17 +3,17 @@ package io.trimfan.storeserver.state;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.change.StoredEntity;
-import io.trimfan.storeserver.ShardReplica.ChangePage;
-import io.trimfan.storeserver.ShardReplica.Proof;
-import io.trimfan.storeserver.ShardReplica.Scan;
+import io.trimfan.storeserver.state.ShardReplica.ChangePage;
+import io.trimfan.storeserver.state.ShardReplica.Proof;
+import io.trimfan.storeserver.state.ShardReplica.Scan;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The reads of {@link io.trimfan.storeserver.ShardReplica}, on a database that stays open until {@link #close}. */
+/** The reads of {@link io.trimfan.storeserver.state.ShardReplica}, on a database that stays open until {@link #close}. */
 public final class ShardReader implements AutoCloseable {
     private final Database database;
 

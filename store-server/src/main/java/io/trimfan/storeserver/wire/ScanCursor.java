@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.wire.Reply;
-import io.trimfan.storeserver.ShardReplica;
+import io.trimfan.storeserver.state.ShardReplica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

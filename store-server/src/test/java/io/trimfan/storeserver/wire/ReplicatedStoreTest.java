@@ -6,15 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.row.Row;
-import io.trimfan.store.EntityKey;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStoreContract;
-import io.trimfan.store.FetchPart;
 import io.trimfan.store.RecordingListener;
 import io.trimfan.store.RowRead;
-import io.trimfan.store.StoreScan;
-import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.backend.FetchPart;
+import io.trimfan.store.backend.StoreScan;
 import io.trimfan.storeserver.TestStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -91,9 +90,7 @@ class ReplicatedStoreTest extends FeatureStoreContract {
 
         try (StoreScan scan = store.openScan()) {
             assertThat(awaitResult(store.deleteEntities(CANDIDATE, ids))).isEqualTo(ids.length);
-            for (List<EntityChange> page = scan.readEntities(); !page.isEmpty(); page = scan.readEntities()) {
-                awaitResult(store.importEntities(scan.readLayouts(), page));
-            }
+            importEntities(scan, store);
         }
 
         assertThat(Arrays.stream(awaitResult(store.fetchRows(CANDIDATE, ids)))

@@ -1,7 +1,7 @@
 package io.trimfan.store.backend;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.trimfan.store.change.EntityChange;
+import io.trimfan.core.change.EntityChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

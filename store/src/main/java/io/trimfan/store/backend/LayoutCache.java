@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.store.change.ChangeRule;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

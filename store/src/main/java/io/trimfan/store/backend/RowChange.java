@@ -3,12 +3,12 @@ package io.trimfan.store.backend;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.RowFormat;
-import io.trimfan.store.EntityKey;
-import io.trimfan.store.change.ChangeBatch;
-import io.trimfan.store.change.EntityChange;
-import io.trimfan.store.change.StoredEntity;
 import java.util.List;
 import java.util.Map;
 

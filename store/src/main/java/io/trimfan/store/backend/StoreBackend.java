@@ -1,10 +1,8 @@
 package io.trimfan.store.backend;
 
+import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.EntityKey;
-import io.trimfan.store.FetchPart;
-import io.trimfan.store.StoreScan;
-import io.trimfan.store.change.ChangeOutcome;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.util.BitSet;

@@ -1,7 +1,7 @@
 package io.trimfan.store.replicated;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.trimfan.store.EntityKey;
+import io.trimfan.core.change.EntityKey;
 import java.util.BitSet;
 import java.util.List;
 

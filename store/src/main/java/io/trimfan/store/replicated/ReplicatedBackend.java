@@ -2,17 +2,17 @@ package io.trimfan.store.replicated;
 
 import static java.util.Objects.requireNonNull;
 
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
-import io.trimfan.store.EntityKey;
-import io.trimfan.store.FetchPart;
-import io.trimfan.store.StoreScan;
 import io.trimfan.store.backend.ChangeWriter;
+import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.feed.ChangeFeed;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;

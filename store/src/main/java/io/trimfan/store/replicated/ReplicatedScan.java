@@ -3,9 +3,9 @@ package io.trimfan.store.replicated;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.store.StoreScan;
-import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
 import java.util.ArrayDeque;

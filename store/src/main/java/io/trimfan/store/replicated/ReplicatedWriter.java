@@ -3,15 +3,15 @@ package io.trimfan.store.replicated;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.StoreBackend.Commit;
 import io.trimfan.store.backend.WriteQueue;
-import io.trimfan.store.change.ChangeBatch;
-import io.trimfan.store.change.ChangeOutcome;
-import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.wire.Reply;
 import java.util.ArrayList;
 import java.util.HashSet;

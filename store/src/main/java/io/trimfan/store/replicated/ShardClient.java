@@ -1,7 +1,7 @@
 package io.trimfan.store.replicated;
 
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.hedge.HedgePolicy;
-import io.trimfan.store.EntityKey;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;

@@ -2,8 +2,8 @@ package io.trimfan.store.replicated;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.EntityKey;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.wire.Reply;

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.store.backend.StoreFutures;
-import io.trimfan.store.change.ChangeBatch;
-import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;

@@ -1,12 +1,12 @@
 package io.trimfan.store.sqlite;
 
+import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.store.StoreScan;
 import io.trimfan.store.backend.StoreFutures;
-import io.trimfan.store.change.ChangeBatch;
-import io.trimfan.store.change.EntityChange;
-import io.trimfan.store.change.StoredEntity;
+import io.trimfan.store.backend.StoreScan;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.lettuce.core.ScriptOutputType;
+import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeRule;
+import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.RowFormat;
-import io.trimfan.store.EntityKey;
 import io.trimfan.store.backend.RowChange;
-import io.trimfan.store.change.ChangeOutcome;
-import io.trimfan.store.change.ChangeRule;
-import io.trimfan.store.change.StoredEntity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,9 +1,9 @@
 package io.trimfan.store.wire;
 
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.store.EntityKey;
-import io.trimfan.store.change.ChangeOutcome;
-import io.trimfan.store.change.EntityChange;
+import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.store.member.NodeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.trimfan.store.wire;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.EntityKey;
 import java.util.List;
 
 /**
@@ -48,7 +48,7 @@ public sealed interface Request<R extends Reply> extends StoreMessage {
     /** Is linearizable. */
     record SampleIds(Scope scope, int maxIdCount) implements Request<Reply.Sample> {}
 
-    /** Commits an encoded {@link io.trimfan.store.change.ChangeBatch}. */
+    /** Commits an encoded {@link io.trimfan.core.change.ChangeBatch}. */
     record Write(byte[] batch) implements Request<Reply.Committed> {}
 
     /** Continues the connection's scan. The first request opens it, and returns the layouts. */

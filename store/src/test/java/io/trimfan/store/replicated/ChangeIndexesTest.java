@@ -2,8 +2,8 @@ package io.trimfan.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.EntityKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

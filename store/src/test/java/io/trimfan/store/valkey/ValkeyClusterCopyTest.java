@@ -11,11 +11,10 @@ import io.lettuce.core.codec.ByteArrayCodec;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
-import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.FeatureStoreContract;
+import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.backend.StoreUri;
-import io.trimfan.store.transfer.EntityCounts;
-import io.trimfan.store.transfer.StoreTransfer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -59,9 +58,10 @@ class ValkeyClusterCopyTest {
         assertThatThrownBy(() -> FeatureStore.open(getSourceUri()))
                 .hasMessageContainingAll("is a Cluster", "trimfan features copy");
 
-        assertThat(copyCluster()).isEqualTo(new EntityCounts(0, ROW_COUNT, 0));
+        copyCluster();
 
         try (FeatureStore target = FeatureStore.open(getTargetUri())) {
+            assertThat(FeatureStoreContract.scanEntities(target)).hasSize(ROW_COUNT);
             Row[] rows = awaitResult(target.fetchRows(CANDIDATE, ids));
             assertThat(Arrays.stream(rows).mapToLong(Row::getRevision).toArray())
                     .isEqualTo(ids);
@@ -77,8 +77,13 @@ class ValkeyClusterCopyTest {
         assertThatThrownBy(this::copyCluster).hasMessageContaining("slots that are moving");
     }
 
-    private EntityCounts copyCluster() {
-        return StoreTransfer.copyStores(List.of(getSourceUri()), getTargetUri(), Credentials.NONE);
+    private void copyCluster() {
+        try (StoreScan scan = ValkeyScan.openCluster((StoreUri.Valkey) StoreUri.parse(getSourceUri()))
+                        .orElseThrow();
+                FeatureStore target = FeatureStore.open(getTargetUri())) {
+            FeatureStoreContract.importEntities(scan, target);
+            assertThat(scan.hasStoreChanged()).isFalse();
+        }
     }
 
     private String getSourceUri() {

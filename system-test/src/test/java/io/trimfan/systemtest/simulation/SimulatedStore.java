@@ -1,6 +1,7 @@
 package io.trimfan.systemtest.simulation;
 
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
@@ -8,9 +9,8 @@ import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.root.fetch.RowSource;
-import io.trimfan.store.EntityKey;
-import io.trimfan.store.FetchPart;
 import io.trimfan.store.RowRead;
+import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.feed.ChangeListener;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.trimfan.root.api.call;
 
+import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.store.PendingWrite;
-import io.trimfan.store.change.ChangeOutcome;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;

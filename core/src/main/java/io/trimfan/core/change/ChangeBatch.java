@@ -1,10 +1,10 @@
-package io.trimfan.store.change;
+package io.trimfan.core.change;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.Bytes;
+import io.trimfan.core.change.EntityChange.Kind;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.change.EntityChange.Kind;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

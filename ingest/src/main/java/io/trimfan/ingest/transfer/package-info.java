@@ -1,5 +1,5 @@
 /** Backups, restores and copies of whole feature stores. */
 @NullMarked
-package io.trimfan.store.transfer;
+package io.trimfan.ingest.transfer;
 
 import org.jspecify.annotations.NullMarked;

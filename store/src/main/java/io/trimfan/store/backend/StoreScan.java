@@ -1,7 +1,7 @@
-package io.trimfan.store;
+package io.trimfan.store.backend;
 
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.store.change.EntityChange;
 import java.util.List;
 
 /** Every entity of a store, with each shard as of one instant. One thread uses it, and every method blocks. */

@@ -1,14 +1,14 @@
-package io.trimfan.store.change;
+package io.trimfan.core.change;
 
-import static io.trimfan.store.change.EntityMetadata.NO_TIME;
+import static io.trimfan.core.change.EntityMetadata.NO_TIME;
 
 import com.google.common.collect.Maps;
+import io.trimfan.core.change.EntityMetadata.GroupTimes;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.value.FeatureValue;
-import io.trimfan.store.change.EntityMetadata.GroupTimes;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

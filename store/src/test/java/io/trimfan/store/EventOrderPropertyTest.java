@@ -1,20 +1,18 @@
-package io.trimfan.store.change;
+package io.trimfan.store;
 
 import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.change.ChangeRule;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.value.FeatureValue;
-import io.trimfan.store.EntityDeletion;
-import io.trimfan.store.EntityEvent;
-import io.trimfan.store.EntityUpdate;
-import io.trimfan.store.EntityWrite;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package io.trimfan.store;
+package io.trimfan.core.change;
 
 import io.trimfan.core.feature.Scope;
 import java.util.Arrays;

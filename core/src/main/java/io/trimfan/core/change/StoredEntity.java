@@ -1,4 +1,4 @@
-package io.trimfan.store.change;
+package io.trimfan.core.change;
 
 import io.trimfan.core.Bytes;
 import io.trimfan.core.TrimfanException;

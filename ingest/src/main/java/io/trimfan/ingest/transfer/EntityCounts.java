@@ -1,8 +1,8 @@
-package io.trimfan.store.transfer;
+package io.trimfan.ingest.transfer;
 
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.StoreScan;
-import io.trimfan.store.change.EntityChange;
+import io.trimfan.store.backend.StoreScan;
 import java.util.List;
 import java.util.function.Consumer;
 

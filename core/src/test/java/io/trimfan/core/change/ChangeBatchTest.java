@@ -1,4 +1,4 @@
-package io.trimfan.store.change;
+package io.trimfan.core.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

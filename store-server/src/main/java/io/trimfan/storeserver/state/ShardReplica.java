@@ -1,10 +1,10 @@
-package io.trimfan.storeserver;
+package io.trimfan.storeserver.state;
 
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.change.ChangeBatch;
-import io.trimfan.store.change.ChangeOutcome;
-import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import java.util.List;

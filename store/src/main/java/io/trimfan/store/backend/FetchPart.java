@@ -1,8 +1,8 @@
-package io.trimfan.store;
+package io.trimfan.store.backend;
 
 import com.google.common.collect.Lists;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.backend.StoreFutures;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.trimfan.store.change;
+package io.trimfan.core.change;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 

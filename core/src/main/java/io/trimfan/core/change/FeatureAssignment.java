@@ -1,4 +1,4 @@
-package io.trimfan.store.change;
+package io.trimfan.core.change;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;

@@ -1,13 +1,13 @@
-package io.trimfan.store.transfer;
+package io.trimfan.ingest.transfer;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
-import io.trimfan.store.StoreScan;
+import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.backend.StoreUri;
-import io.trimfan.store.change.EntityChange;
 import io.trimfan.store.replicated.ReplicatedUri;
 import io.trimfan.store.valkey.ValkeyScan;
 import java.nio.file.Files;

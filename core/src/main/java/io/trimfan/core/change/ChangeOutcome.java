@@ -1,4 +1,4 @@
-package io.trimfan.store.change;
+package io.trimfan.core.change;
 
 import java.util.List;
 import java.util.stream.IntStream;

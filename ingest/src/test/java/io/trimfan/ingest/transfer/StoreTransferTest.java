@@ -1,8 +1,12 @@
-package io.trimfan.store.transfer;
+package io.trimfan.ingest.transfer;
 
 import static io.trimfan.core.feature.Scope.CANDIDATE;
+import static io.trimfan.core.feature.Scope.USER;
+import static io.trimfan.store.FeatureStoreContract.createEvent;
 import static io.trimfan.store.FeatureStoreContract.createGroup;
 import static io.trimfan.store.FeatureStoreContract.createWrites;
+import static io.trimfan.store.FeatureStoreContract.packValues;
+import static io.trimfan.store.FeatureStoreContract.scanEntities;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,13 +15,15 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.node.Credentials;
+import io.trimfan.store.EntityDeletion;
 import io.trimfan.store.FeatureStore;
-import io.trimfan.store.StoreScan;
+import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -39,6 +45,29 @@ class StoreTransferTest {
     void fillSource() {
         source = FeatureStore.open(getUri("source"));
         awaitResult(source.writeRows(CANDIDATE, createWrites(0, 100, createGroup("tags", 1))));
+    }
+
+    @Test
+    void copyAndBackupKeepRevisionsEventTimesTombstonesAndExpiry() {
+        long nowMillis = System.currentTimeMillis();
+        var _ = source.writeRows(USER, createWrites(-1, 1, packValues(Feature.of("age", USER, ValueType.INT32), 30)));
+        var _ = source.writeRows(CANDIDATE, createWrites(0, 3000, createGroup("tags", new long[100])));
+        awaitResult(source.submitRows(
+                        CANDIDATE,
+                        List.of(
+                                createEvent(1, nowMillis, Map.of("stats", 3600L), createGroup("stats", 1)),
+                                new EntityDeletion(2, nowMillis)))
+                .outcomes());
+
+        assertThat(List.of(
+                        StoreTransfer.copyStores(List.of(getUri("source")), getUri("copy"), Credentials.NONE),
+                        StoreTransfer.createBackup(getUri("copy"), directory.resolve("backup"), Credentials.NONE),
+                        restoreBackup()))
+                .containsOnly(new EntityCounts(1, 2999, 1));
+
+        try (FeatureStore restored = FeatureStore.open(getUri("target"))) {
+            assertThat(scanEntities(restored)).isEqualTo(scanEntities(source));
+        }
     }
 
     @Test

@@ -1,12 +1,12 @@
-package io.trimfan.store.transfer;
+package io.trimfan.ingest.transfer;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.store.StoreScan;
-import io.trimfan.store.change.EntityChange;
-import io.trimfan.store.change.StoredEntity;
+import io.trimfan.store.backend.StoreScan;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.trimfan.store.transfer;
+package io.trimfan.ingest.transfer;
 
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 
@@ -9,17 +9,17 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeRule;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
-import io.trimfan.store.StoreScan;
 import io.trimfan.store.backend.StoreFutures;
-import io.trimfan.store.change.ChangeOutcome;
-import io.trimfan.store.change.ChangeRule;
-import io.trimfan.store.change.EntityChange;
-import io.trimfan.store.change.StoredEntity;
+import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

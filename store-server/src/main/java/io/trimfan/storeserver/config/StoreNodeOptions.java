@@ -1,4 +1,4 @@
-package io.trimfan.storeserver;
+package io.trimfan.storeserver.config;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 

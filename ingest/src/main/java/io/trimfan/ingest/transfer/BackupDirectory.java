@@ -1,4 +1,4 @@
-package io.trimfan.store.transfer;
+package io.trimfan.ingest.transfer;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
@@ -8,7 +8,7 @@ import com.google.common.io.MoreFiles;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.store.StoreScan;
+import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
