@@ -42,6 +42,13 @@ So each connection is a stock channel, which connects, does TLS and handles `GOA
   none hung; removing health checks or outlier detection changed nothing. This matches grpc/grpc issue 41036, in which a call hangs if
   its retry timer is cancelled. The example now retries in its own code.
 
+## One budget per cause
+
+With 8 roots of 2 cores at 800 requests per second, connections stalled for 0.2 to 1 s after packet loss, and the shared budget of 2%
+denied attempts in those seconds. The likely cause is that ordinary hedges, which any latency above the mean plus four deviations asks for,
+keep that budget at its reserve of 16. Slow responses now have 4%, incomplete ones 2%, and stalled or dead connections 20%. The last are
+faults, which promise 4 leaves out. The latency ratio of two roots is now squared, and counts up to 5.
+
 ## Results
 
 Two roots and four leaves of the main job's shape, 200 requests per second, a 120 ms deadline, on 8 cores of a host with a load average

@@ -2,7 +2,7 @@ package io.trimfan.client;
 
 /**
  * Decides whether a request is unusually slow, and whether another attempt is affordable. An attempt sends the request
- * to all leaves again, so attempts share a budget of 2% of the requests. Thread-safe.
+ * to all leaves again, so each cause has a budget, which no other cause can exhaust. Thread-safe.
  */
 final class RetryPolicy {
     /** Why a call needs another attempt. */
@@ -18,17 +18,16 @@ final class RetryPolicy {
     }
 
     static final int MAX_ATTEMPT_COUNT = 3;
-    private static final int REQUESTS_PER_EXTRA_ATTEMPT = 50;
-    private static final int INITIAL_EXTRA_ATTEMPTS = 32;
-    // Only for stalled and dead connections, so that a busy cluster leaves some budget for a failure.
-    private static final int RESERVED_ATTEMPTS = 16;
-    // Covers everything that is in flight to a root when it fails.
-    private static final int MAX_SAVED_ATTEMPTS = 256;
 
     private final LatencyEstimate latency = new LatencyEstimate();
 
-    // Guarded by this. Each request earns one credit.
-    private int credits = INITIAL_EXTRA_ATTEMPTS * REQUESTS_PER_EXTRA_ATTEMPT;
+    // Guarded by this. The first two budgets apply in steady state, so they count towards the bound on a leaf's bytes.
+    private final AttemptBudget slowBudget =
+            new AttemptBudget(/* requestsPerAttempt= */ 25, /* initialAttemptCount= */ 64);
+    private final AttemptBudget badAnswerBudget =
+            new AttemptBudget(/* requestsPerAttempt= */ 50, /* initialAttemptCount= */ 16);
+    private final AttemptBudget failureBudget =
+            new AttemptBudget(/* requestsPerAttempt= */ 5, /* initialAttemptCount= */ 256);
     private long requestCount;
     private long hedgeCount;
     private long retryCount;
@@ -36,7 +35,9 @@ final class RetryPolicy {
 
     synchronized void recordRequest() {
         requestCount++;
-        credits = Math.min(credits + 1, MAX_SAVED_ATTEMPTS * REQUESTS_PER_EXTRA_ATTEMPT);
+        slowBudget.recordRequest();
+        badAnswerBudget.recordRequest();
+        failureBudget.recordRequest();
     }
 
     void recordLatency(long latencyNanos) {
@@ -53,15 +54,15 @@ final class RetryPolicy {
     }
 
     synchronized boolean tryAcquireAttempt(Reason reason) {
-        int requiredAttempts = switch (reason) {
-            case REFUSED -> 0;
-            case STALLED, UNAVAILABLE -> 1;
-            case SLOW, BAD_ANSWER -> 1 + RESERVED_ATTEMPTS;
+        boolean acquired = switch (reason) {
+            case REFUSED -> true;
+            case STALLED, UNAVAILABLE -> failureBudget.tryAcquireAttempt();
+            case SLOW -> slowBudget.tryAcquireAttempt();
+            case BAD_ANSWER -> badAnswerBudget.tryAcquireAttempt();
         };
-        if (credits < requiredAttempts * REQUESTS_PER_EXTRA_ATTEMPT) {
+        if (!acquired) {
             return false;
         }
-        credits -= reason == Reason.REFUSED ? 0 : REQUESTS_PER_EXTRA_ATTEMPT;
         if (reason == Reason.STALLED || reason == Reason.SLOW) {
             hedgeCount++;
         } else {

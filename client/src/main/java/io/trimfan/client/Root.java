@@ -17,7 +17,7 @@ final class Root {
     private static final Duration EJECTION_DURATION = Duration.ofSeconds(1);
 
     // Bounded, so that a root that was very slow once gets enough requests to correct its estimate.
-    private static final double MAX_LATENCY_RATIO = 8;
+    private static final double MAX_LATENCY_RATIO = 5;
 
     // The share of refusals is averaged over about this many calls.
     private static final int REFUSAL_WINDOW = 64;
@@ -75,9 +75,10 @@ final class Root {
         }
         cost *= 1 + REFUSAL_COST_FACTOR * refusalShare;
         long otherNanos = other.latency.getMeanNanos();
-        return otherNanos == 0
-                ? cost
-                : cost * Math.clamp((double) latency.getMeanNanos() / otherNanos, 1, MAX_LATENCY_RATIO);
+        double latencyRatio =
+                otherNanos == 0 ? 1 : Math.clamp((double) latency.getMeanNanos() / otherNanos, 1, MAX_LATENCY_RATIO);
+        // Squared, because the share of late responses grows faster than the mean latency.
+        return cost * latencyRatio * latencyRatio;
     }
 
     synchronized void recordAdmission(boolean admitted) {

@@ -14,16 +14,23 @@ class RetryPolicyTest {
     private final RetryPolicy policy = new RetryPolicy();
 
     @Test
-    void budgetIsTwoPercentWithAReserveForFailures() {
+    void eachCauseHasItsOwnBudget() {
         for (int count = 0; count < 500; count++) {
             policy.recordRequest();
         }
         assertThat(acquireAll(RetryPolicy.Reason.REFUSED)).isEqualTo(1000);
-        assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(16 + 10);
-        assertThat(acquireAll(RetryPolicy.Reason.BAD_ANSWER)).isZero();
-        assertThat(acquireAll(RetryPolicy.Reason.STALLED)).isEqualTo(16);
+        assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(64 + 20);
+        assertThat(acquireAll(RetryPolicy.Reason.BAD_ANSWER)).isEqualTo(16 + 10);
+        assertThat(acquireAll(RetryPolicy.Reason.STALLED)).isEqualTo(256);
         assertThat(acquireAll(RetryPolicy.Reason.UNAVAILABLE)).isZero();
         assertThat(acquireAll(RetryPolicy.Reason.REFUSED)).isEqualTo(1000);
+
+        for (int count = 0; count < 100; count++) {
+            policy.recordRequest();
+        }
+        assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(4);
+        assertThat(acquireAll(RetryPolicy.Reason.BAD_ANSWER)).isEqualTo(2);
+        assertThat(acquireAll(RetryPolicy.Reason.UNAVAILABLE)).isEqualTo(20);
     }
 
     @ParameterizedTest

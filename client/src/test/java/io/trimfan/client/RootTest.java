@@ -1,0 +1,22 @@
+package io.trimfan.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RootTest {
+    @ParameterizedTest
+    @CsvSource({"10, 1", "20, 1", "40, 4", "100, 25", "5000, 25"})
+    void costGrowsWithTheSquareOfTheLatencyUpToALimit(int latencyMillis, double expectedCost) {
+        assertThat(createRoot(latencyMillis).computeCost(createRoot(20))).isEqualTo(expectedCost);
+    }
+
+    private static Root createRoot(int latencyMillis) {
+        Root root = new Root(InetSocketAddress.createUnresolved("root", 1), /* connectionCount= */ 0, _ -> null);
+        root.recordLatency(MILLISECONDS.toNanos(latencyMillis));
+        return root;
+    }
+}
