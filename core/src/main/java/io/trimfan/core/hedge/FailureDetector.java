@@ -51,9 +51,9 @@ public final class FailureDetector {
     }
 
     public synchronized void recordAnswer(long sentNanos, long nowNanos) {
-        long latencyNanos = nowNanos - sentNanos;
-        long maxSampleNanos = Math.max(MIN_SUSPECT_SILENCE_NANOS, 2 * usualLatencyNanos);
-        usualLatencyNanos += (Math.min(latencyNanos, maxSampleNanos) - usualLatencyNanos) / USUAL_DIVISOR;
+        // A stall shows as silence while it lasts, and must not keep the replica unused long after it.
+        long latencyNanos = Math.min(nowNanos - sentNanos, Math.max(MIN_SUSPECT_SILENCE_NANOS, 2 * usualLatencyNanos));
+        usualLatencyNanos += (latencyNanos - usualLatencyNanos) / USUAL_DIVISOR;
         recentLatencyNanos += (latencyNanos - recentLatencyNanos) / RECENT_DIVISOR;
         recordUntimedAnswer(nowNanos);
     }

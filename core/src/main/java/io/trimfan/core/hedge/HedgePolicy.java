@@ -10,8 +10,9 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
  */
 public final class HedgePolicy {
     /*
-     * Calls earn hedges, and the delay grows as the saved hedges are spent. So it settles where hedges are spent as fast as they
-     * are earned, which is at a fixed percentile of the latency, and a sudden stall still finds savings. See journal/hedge-policy.md.
+     * A token bucket: calls add credits, hedges consume them, and the delay grows as the balance falls. So it settles where
+     * both rates are equal, which is at a fixed percentile of the latency, and credits remain for a sudden stall.
+     * See journal/hedge-policy.md.
      */
 
     static final int CALLS_PER_HEDGE = 10;
@@ -42,7 +43,7 @@ public final class HedgePolicy {
         return Math.min(maxDelayNanos, Math.max(budgetDelayNanos, 2 * alternativeLatencyNanos));
     }
 
-    /** Spends one hedge, unless none is saved. */
+    /** Consumes the credits of one hedge, if the balance suffices. */
     public synchronized boolean tryAcquireHedge() {
         if (credits < CALLS_PER_HEDGE) {
             return false;

@@ -25,6 +25,14 @@ class FailureDetectorTest {
     }
 
     @Test
+    void stallHardlyRaisesTheEstimateOnceItHasEnded() {
+        long stallNanos = MILLISECONDS.toNanos(400);
+        detector.recordRequest(0);
+        detector.recordAnswer(0, stallNanos);
+        assertThat(detector.estimateLatencyNanos(stallNanos)).isEqualTo(MIN_SUSPECT_SILENCE_NANOS / 4);
+    }
+
+    @Test
     void usualLatencyIsNotSuspected() {
         long nowNanos = recordSlowCalls();
         detector.recordRequest(nowNanos);

@@ -20,7 +20,7 @@ class HedgePolicyTest {
     }
 
     @Test
-    void hedgesAreLimitedToSavingsAndEarnings() {
+    void hedgesAreLimitedToTheBalanceAndNewCredits() {
         assertThat(acquireAllHedges()).isEqualTo(HedgePolicy.MAX_SAVED_HEDGE_COUNT);
         assertThat(policy.getDelayNanos(0, TIMEOUT_NANOS)).isEqualTo(TIMEOUT_NANOS / 2);
         IntStream.range(0, 3 * HedgePolicy.CALLS_PER_HEDGE).forEach(_ -> policy.recordCall());
@@ -28,7 +28,7 @@ class HedgePolicyTest {
     }
 
     @Test
-    void delaySettlesAtThe90thPercentileAndLeavesSavings() {
+    void delaySettlesAtThe90thPercentileAndLeavesCredits() {
         new SplittableRandom(1).longs(20_000, 0, MILLISECONDS.toNanos(20)).forEach(latencyNanos -> {
             policy.recordCall();
             if (latencyNanos > policy.getDelayNanos(0, TIMEOUT_NANOS)) {

@@ -9,7 +9,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
  * tail and fewer packets than many idle ones. Thread-safe. See journal/leaf-messages.md.
  */
 final class LaneLoad {
-    /** More requests wait for slow leaves, and another lane may reach other replicas. */
+    /** More requests wait for slow leaves or stalled connections, and another lane has other connections. */
     private static final int MAX_REQUEST_COUNT = 6;
 
     /** Sending a request's frames is about half of the lane's work on it. */

@@ -83,7 +83,7 @@ public final class ScoringEngine implements ScoringService {
                     context.admission(),
                     settings.credentials(),
                     runtimes.size());
-            ConnectionPool connections = new ConnectionPool(laneContext, settings.getRootOrdinal(), lanes.size());
+            ConnectionPool connections = new ConnectionPool(laneContext, settings.getRootOrdinal());
             lanes.add(new Lane(
                     runtime.scheduler(),
                     runtime.connector(),
@@ -130,8 +130,14 @@ public final class ScoringEngine implements ScoringService {
 
     private Lane assignLane() {
         long nowNanos = lanes.getFirst().scheduler().getNanoTime();
+        // A lost packet stalls one lane's connection to a leaf, and not those of the others.
+        int minStalledCount = Integer.MAX_VALUE;
         for (Lane lane : lanes) {
-            if (lane.load().tryAddRequest(nowNanos)) {
+            minStalledCount = Math.min(minStalledCount, lane.connections().getStalledPartitionCount());
+        }
+        for (Lane lane : lanes) {
+            if (lane.connections().getStalledPartitionCount() <= minStalledCount
+                    && lane.load().tryAddRequest(nowNanos)) {
                 return lane;
             }
         }

@@ -129,7 +129,7 @@ final class TransferPolicy {
             return null;
         }
         if (requestCount.get() <= START_REQUEST_COUNT) {
-            connection.getByteBudget().addInitialSavings(requiredBytes);
+            connection.getByteBudget().addInitialCredit(requiredBytes);
         }
         CacheMirror mirror = mirrors.getMirror(connection.getLeafId(), signature.getId(), nowNanos);
         BitSet unknownRows = mirror.findUnknownRows(rows.getKeys());

@@ -45,6 +45,7 @@ public final class RootMetrics {
     private final Counter replies;
     private final Counter repairedReplies;
     private final Counter ejections;
+    private final Counter replacements;
     private final Counter protocolErrors;
     private final LongAdder totalSentBytes = new LongAdder();
     private final LongAdder totalRequiredBytes = new LongAdder();
@@ -73,6 +74,7 @@ public final class RootMetrics {
         replies = registry.counter("trimfan.root.replies");
         repairedReplies = registry.counter("trimfan.root.repaired.replies");
         ejections = registry.counter("trimfan.root.ejections");
+        replacements = registry.counter("trimfan.root.replica.replacements");
         protocolErrors = registry.counter("trimfan.root.protocol.errors");
     }
 
@@ -134,6 +136,10 @@ public final class RootMetrics {
 
     public void recordSignatureMismatch() {
         signatureMismatches.increment();
+    }
+
+    public void recordReplacement() {
+        replacements.increment();
     }
 
     public void recordEjection() {

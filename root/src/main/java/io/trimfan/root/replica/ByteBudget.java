@@ -5,8 +5,8 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 /** Keeps the bytes that one root sends to one leaf within 1.1 times those that its model requires. Thread-safe. */
 public final class ByteBudget {
     /*
-     * A request earns a little more than its plain frame costs, and a plain frame needs no repair. Every other frame is sent only
-     * after the most that its attempt can still cost has been reserved from savings. So each root keeps the bound by itself,
+     * A request is credited a little more than its plain frame costs, and a plain frame needs no repair. Every other frame is sent only
+     * after the most that its attempt can still cost has been reserved from the balance. So each root keeps the bound by itself,
      * whatever other roots make the leaf evict.
      */
 
@@ -18,11 +18,11 @@ public final class ByteBudget {
     /** Without these, a root that has just started would send 36 plain frames before it could reserve one repair. */
     private static final int INITIAL_FRAME_COUNT = 2;
 
-    /** Bounds how long past savings count. */
-    private final int maxSavedFrameCount;
+    /** Bounds how long past credit counts. */
+    private final int maxBalanceFrameCount;
 
     @GuardedBy("this")
-    private double savedBytes;
+    private double balanceBytes;
 
     @GuardedBy("this")
     private double reservedBytes;
@@ -31,18 +31,18 @@ public final class ByteBudget {
     private boolean initialized;
 
     ByteBudget(int eventLoopCount) {
-        maxSavedFrameCount = 2 * eventLoopCount + 2;
+        maxBalanceFrameCount = 2 * eventLoopCount + 2;
     }
 
-    /** Adds the savings with which a root starts. Later calls have no effect. */
-    public synchronized void addInitialSavings(int requiredBytes) {
+    /** Adds the credit with which a root starts. Later calls have no effect. */
+    public synchronized void addInitialCredit(int requiredBytes) {
         if (!initialized) {
             initialized = true;
-            savedBytes += (double) INITIAL_FRAME_COUNT * requiredBytes;
+            balanceBytes += (double) INITIAL_FRAME_COUNT * requiredBytes;
         }
     }
 
-    /** Opens the account of one attempt. Only a request's {@code firstRouting} to a partition earns bytes. */
+    /** Opens the account of one attempt. Only a request's {@code firstRouting} to a partition is credited. */
     public Account openAccount(boolean firstRouting) {
         return new Account(firstRouting);
     }
@@ -62,7 +62,7 @@ public final class ByteBudget {
             return firstRouting;
         }
 
-        /** Reserves further frames of {@code payloadSizes} in place of those reserved so far, if the savings suffice. */
+        /** Reserves further frames of {@code payloadSizes} in place of those reserved so far, if the balance suffices. */
         public boolean tryReserveFrames(int frameRequiredBytes, long... payloadSizes) {
             double bytes = sentBytes - getAllowance(frameRequiredBytes);
             for (long payloadSize : payloadSizes) {
@@ -70,7 +70,7 @@ public final class ByteBudget {
             }
             double addedBytes = Math.max(0, bytes) - reservationBytes;
             synchronized (ByteBudget.this) {
-                if (addedBytes > Math.max(0, savedBytes - reservedBytes)) {
+                if (addedBytes > Math.max(0, balanceBytes - reservedBytes)) {
                     return false;
                 }
                 reservedBytes += addedBytes;
@@ -90,8 +90,8 @@ public final class ByteBudget {
             double netBytes = sentBytes == 0 ? 0 : getAllowance(requiredBytes) - (double) sentBytes;
             synchronized (ByteBudget.this) {
                 // Reserved bytes do not count towards the limit, so that it does not bound the frames in flight.
-                double limitBytes = (double) maxSavedFrameCount * requiredBytes + reservedBytes;
-                savedBytes += Math.min(netBytes, Math.max(0, limitBytes - savedBytes));
+                double limitBytes = (double) maxBalanceFrameCount * requiredBytes + reservedBytes;
+                balanceBytes += Math.min(netBytes, Math.max(0, limitBytes - balanceBytes));
                 reservedBytes -= reservationBytes;
             }
         }

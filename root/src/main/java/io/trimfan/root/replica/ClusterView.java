@@ -35,6 +35,7 @@ public final class ClusterView {
     private final RunningCanaries canaries = new RunningCanaries();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, HedgePolicy> hedgePolicies = new ConcurrentHashMap<>();
+    private final Map<String, SlowReplicas> slowReplicas = new ConcurrentHashMap<>();
     private final Map<String, ByteBudget> byteBudgets = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
@@ -131,6 +132,10 @@ public final class ClusterView {
 
     HedgePolicy getHedgePolicy(String partition) {
         return hedgePolicies.computeIfAbsent(partition, _ -> new HedgePolicy());
+    }
+
+    SlowReplicas getSlowReplicas(String partition) {
+        return slowReplicas.computeIfAbsent(partition, _ -> new SlowReplicas());
     }
 
     List<LeafEndpoint> getLeaves() {

@@ -15,17 +15,21 @@ import java.util.stream.Collectors;
 public final class ConnectionPool {
     private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
+    /** Leaves a third of the root's mirrors for rollouts and replacements. */
+    private static final int TARGET_LEAF_COUNT = 128;
+
     private final LaneContext context;
-    private final int ringOffset;
+    private final int rootOrdinal;
     private final Map<String, ReplicaSet> replicaSets = new LinkedHashMap<>();
     private volatile List<Replica> replicas = List.of();
     private volatile boolean connected;
+    private volatile int stalledPartitionCount;
     private boolean registryRead;
 
-    /** Roots with consecutive values of {@code rootOrdinal} load the replicas exactly evenly. */
-    public ConnectionPool(LaneContext context, int rootOrdinal, int laneIndex) {
+    /** Roots with consecutive values of {@code rootOrdinal} load the replicas evenly. */
+    public ConnectionPool(LaneContext context, int rootOrdinal) {
         this.context = context;
-        ringOffset = rootOrdinal + laneIndex * ReplicaSet.SUBSET_SIZE;
+        this.rootOrdinal = rootOrdinal;
     }
 
     /** Starts following the cluster view. Thread-safe. */
@@ -35,12 +39,17 @@ public final class ConnectionPool {
     }
 
     public ReplicaSet getReplicaSet(String partition) {
-        return replicaSets.computeIfAbsent(partition, _ -> new ReplicaSet(context, partition, ringOffset));
+        return replicaSets.computeIfAbsent(partition, _ -> new ReplicaSet(context, partition, rootOrdinal));
     }
 
     /** Whether every leaf that was registered at the start has answered or failed. Thread-safe. */
     public boolean isConnected() {
         return connected;
+    }
+
+    /** Returns the number of partitions that have a silent connection and no quick one. Thread-safe. */
+    public int getStalledPartitionCount() {
+        return stalledPartitionCount;
     }
 
     /** Thread-safe. */
@@ -51,12 +60,22 @@ public final class ConnectionPool {
                 .toList();
     }
 
+    /** With few partitions a root has connections to spare, and can send more than three replicas could score. */
+    static int computeSubsetSize(int partitionCount, int laneCount) {
+        return Math.clamp(
+                TARGET_LEAF_COUNT / Math.max(1, partitionCount),
+                ReplicaSet.MIN_SUBSET_SIZE,
+                ReplicaSet.MIN_SUBSET_SIZE * laneCount);
+    }
+
     private void applyView() {
         registryRead = true;
         Map<String, Set<LeafEndpoint>> endpoints = context.view().getLeaves().stream()
                 .collect(Collectors.groupingBy(LeafEndpoint::partition, Collectors.toSet()));
         replicaSets.keySet().forEach(partition -> endpoints.putIfAbsent(partition, Set.of()));
-        endpoints.forEach((partition, members) -> getReplicaSet(partition).updateEndpoints(members));
+        int subsetSize =
+                computeSubsetSize(context.view().getTopology().partitions().size(), context.laneCount());
+        endpoints.forEach((partition, members) -> getReplicaSet(partition).updateEndpoints(members, subsetSize));
         maintainConnections();
         for (Replica replica : replicas) {
             LeafConnection connection = replica.getConnection();
@@ -79,6 +98,9 @@ public final class ConnectionPool {
             allReplicas.addAll(replicaSet.getReplicas());
         }
         replicas = allReplicas;
+        stalledPartitionCount = (int) replicaSets.values().stream()
+                .filter(replicaSet -> replicaSet.isStalled(nowNanos))
+                .count();
         if (!connected && registryRead) {
             connected = allReplicas.stream().noneMatch(Replica::isConnecting);
         }

@@ -1,6 +1,7 @@
 package io.trimfan.root.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.LeafEndpoint;
@@ -13,11 +14,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One leaf as a lane sees it: keeps a connection open while the leaf is in the lane's subset. */
+/** One leaf as a lane sees it: keeps a connection open while the leaf is in the root's subset. */
 final class Replica {
     private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(20);
     /** Short enough that a restarted leaf gets traffic within a second of its readiness. */
     private static final long MAX_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+    /** Hedges cover a shorter slowdown, which is not worth a new connection and a new mirror. */
+    static final long MAX_SLOW_NANOS = SECONDS.toNanos(2);
+
+    private static final long MAX_OBSERVATION_NANOS = MILLISECONDS.toNanos(100);
 
     private static final Logger logger = LoggerFactory.getLogger(Replica.class);
 
@@ -27,6 +33,8 @@ final class Replica {
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
     private long closeNanos;
     private long jitteredDelayNanos;
+    private long maintenanceNanos;
+    private long slowNanos;
     private boolean failing;
     private @Nullable String loggedError;
     private volatile ReplicaStatus status;
@@ -35,6 +43,7 @@ final class Replica {
         this.context = context;
         this.endpoint = endpoint;
         closeNanos = context.scheduler().getNanoTime();
+        maintenanceNanos = closeNanos;
         status = createStatus(endpoint, Health.STANDBY, null);
     }
 
@@ -58,6 +67,11 @@ final class Replica {
                 : connection.getHealth(context.scheduler().getNanoTime());
     }
 
+    /** Whether the leaf has lately been slow for {@link #MAX_SLOW_NANOS} longer than it has been quick. */
+    boolean isPersistentlySlow() {
+        return slowNanos == MAX_SLOW_NANOS;
+    }
+
     /** Whether a connection is being opened to a leaf that is not known to be down. */
     boolean isConnecting() {
         return connection != null && !failing && getHealth() == Health.DISCONNECTED;
@@ -70,6 +84,13 @@ final class Replica {
      * @param slowLatencyNanos the latency above which the partition's other replicas are preferred
      */
     void maintainConnection(boolean required, int delayFactor, long slowLatencyNanos, long nowNanos) {
+        boolean slow = connection != null
+                && connection.getAnnouncement() != null
+                && connection.getDetector().estimateLatencyNanos(nowNanos) > slowLatencyNanos;
+        // A longer interval is a pause of the root, during which the leaf was not observed.
+        long elapsedNanos = Math.min(nowNanos - maintenanceNanos, MAX_OBSERVATION_NANOS);
+        maintenanceNanos = nowNanos;
+        slowNanos = required ? Math.clamp(slowNanos + (slow ? elapsedNanos : -elapsedNanos), 0, MAX_SLOW_NANOS) : 0;
         if (connection == null) {
             if (required && nowNanos - closeNanos >= delayFactor * jitteredDelayNanos) {
                 LeafIdentity identity =
@@ -78,8 +99,7 @@ final class Replica {
                 context.connector().connect(endpoint.address(), connection);
             }
         } else if (required || connection.getPendingCount() > 0) {
-            connection.checkLiveness(
-                    connection.getDetector().estimateLatencyNanos(nowNanos) > slowLatencyNanos, nowNanos);
+            connection.checkLiveness(slow, nowNanos);
         } else {
             connection.close(null);
             failing = false;

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -18,15 +17,15 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicas of one partition as a lane sees them. The lane connects to a subset: the first few usable ones in a
- * ring that each lane of each root enters at its own offset. That bounds the connections per root at any replica count,
- * keeps each of them busy, and loads the replicas evenly.
+ * The replicas of one partition as a lane sees them. All lanes of a root connect to the same subset: the first few usable
+ * replicas in a ring that each root enters at its own offset, with the slow ones last. That bounds a root's connections and
+ * mirrors at any replica count, and loads the replicas evenly. See journal/replica-subsets.md.
  */
 public final class ReplicaSet {
     /** With one replica failed, there are still two to choose from. */
-    static final int SUBSET_SIZE = 3;
+    static final int MIN_SUBSET_SIZE = 3;
 
-    /** An ejection for an ordinary straggler ends sooner, and is not worth a new connection. */
+    /** An ejection for one late answer ends sooner, and is not worth a new connection. */
     private static final long MAX_USABLE_LATENCY_NANOS = MILLISECONDS.toNanos(120);
 
     /** Latencies below this count as equal, so that a canary's share of traffic is its share of the leaves. */
@@ -34,26 +33,28 @@ public final class ReplicaSet {
 
     private final LaneContext context;
     private final HedgePolicy hedgePolicy;
-    private final int ringOffset;
+    private final SlowReplicas slowReplicas;
+    private final int rootOrdinal;
     private final int partitionHash;
     private final List<Replica> replicas = new ArrayList<>();
     private Set<LeafEndpoint> registeredEndpoints = Set.of();
+    private int subsetSize = MIN_SUBSET_SIZE;
 
-    ReplicaSet(LaneContext context, String partition, int ringOffset) {
+    ReplicaSet(LaneContext context, String partition, int rootOrdinal) {
         partitionHash = partition.hashCode();
         hedgePolicy = context.view().getHedgePolicy(partition);
+        slowReplicas = context.view().getSlowReplicas(partition);
         this.context = context;
-        this.ringOffset = ringOffset;
+        this.rootOrdinal = rootOrdinal;
     }
 
     /**
      * Returns the connection that is likely to answer soonest, or null if none can take a request. Estimates within a
-     * factor of two of each other are chosen at random, so that roots with the same stale estimates do not herd.
+     * factor of two of each other are chosen at random, so that roots with the same stale estimates do not all select one replica.
      * One {@code seed} selects the same combination of leaves in all partitions each time. Those then lack the same rows,
      * which the root fetches and trims once.
      */
     public @Nullable LeafConnection selectConnection(Predicate<LeafConnection> filter, long seed, long nowNanos) {
-
         LeafConnection best = null;
         boolean bestSuspected = true;
         double bestCost = Double.POSITIVE_INFINITY;
@@ -88,44 +89,70 @@ public final class ReplicaSet {
                         connection != null && connection.getAnnouncement() != null && !connection.hasCapacity());
     }
 
+    /** Whether a connection is silent, and no other is quick. Another lane's connection to the same leaf may still work. */
+    boolean isStalled(long nowNanos) {
+        return findMinLatencyNanos(nowNanos) > LATENCY_FLOOR_NANOS
+                && replicas.stream().anyMatch(replica -> replica.getHealth() == Health.EJECTED);
+    }
+
     List<Replica> getReplicas() {
         return replicas;
     }
 
-    void updateEndpoints(Set<LeafEndpoint> endpoints) {
-        if (endpoints.equals(registeredEndpoints)) {
+    void updateEndpoints(Set<LeafEndpoint> endpoints, int newSubsetSize) {
+        if (endpoints.equals(registeredEndpoints) && newSubsetSize == subsetSize) {
             return;
         }
         registeredEndpoints = endpoints;
+        subsetSize = newSubsetSize;
         Set<LeafEndpoint> added = new HashSet<>(endpoints);
         replicas.forEach(replica -> added.remove(replica.getEndpoint()));
         added.forEach(endpoint -> replicas.add(new Replica(context, endpoint)));
         replicas.sort(Comparator.comparing(
                 Replica::getEndpoint, Comparator.comparing(LeafEndpoint::leafId).thenComparing(LeafEndpoint::address)));
-        Collections.rotate(replicas, -ringOffset);
+        Collections.rotate(replicas, -rootOrdinal * subsetSize);
     }
 
     void maintainConnections(long nowNanos) {
-        // However many replicas are down, they get as many connection attempts as one subset would.
+        // However many replicas are down, they get as many connection attempts as the smallest subset would.
         long disconnectedCount = replicas.stream()
                 .filter(replica -> replica.getStatus().health() == Health.DISCONNECTED)
                 .count();
-        int delayFactor = Math.max(1, Math.ceilDiv((int) disconnectedCount, SUBSET_SIZE));
-        long slowLatencyNanos = computeSlowLatencyNanos(nowNanos);
+        int delayFactor = Math.max(1, Math.ceilDiv((int) disconnectedCount, MIN_SUBSET_SIZE));
+        // Above this latency, a replica is never selected while the quickest one is idle.
+        long slowLatencyNanos = (long) (Math.sqrt(2) * findMinLatencyNanos(nowNanos));
         int usableCount = 0;
-        for (Iterator<Replica> iterator = replicas.iterator(); iterator.hasNext(); ) {
-            Replica replica = iterator.next();
+        for (Replica replica : sortByPreference(nowNanos)) {
             // A leaf that has left the registry keeps a healthy connection: the registry may be the one at fault.
             boolean isRemovable =
                     replica.getHealth() == Health.DISCONNECTED && !registeredEndpoints.contains(replica.getEndpoint());
             replica.maintainConnection(
-                    !isRemovable && usableCount < SUBSET_SIZE, delayFactor, slowLatencyNanos, nowNanos);
+                    !isRemovable && usableCount < subsetSize, delayFactor, slowLatencyNanos, nowNanos);
             if (isRemovable) {
-                iterator.remove();
-
+                replicas.remove(replica);
             } else if (isUsable(replica, nowNanos)) {
                 usableCount++;
             }
+            if (replica.isPersistentlySlow()) {
+                replaceReplica(replica, nowNanos);
+            }
+        }
+    }
+
+    /** An excluded replica comes last, so it is still used if too many others are down. */
+    private List<Replica> sortByPreference(long nowNanos) {
+        Set<String> slowLeafIds = slowReplicas.getLeafIds(nowNanos);
+        List<Replica> sorted = new ArrayList<>(replicas);
+        sorted.sort(Comparator.comparing(
+                replica -> slowLeafIds.contains(replica.getEndpoint().leafId())));
+        return sorted;
+    }
+
+    /** Each replacement needs a spare replica and a mirror, so at most one subset's worth is excluded at a time. */
+    private void replaceReplica(Replica replica, long nowNanos) {
+        int maxCount = Math.min(subsetSize, replicas.size() - subsetSize);
+        if (slowReplicas.tryExcludeLeaf(replica.getEndpoint().leafId(), maxCount, nowNanos)) {
+            context.metrics().recordReplacement();
         }
     }
 
@@ -139,8 +166,7 @@ public final class ReplicaSet {
         return Math.max(LATENCY_FLOOR_NANOS, connection.getDetector().estimateLatencyNanos(nowNanos));
     }
 
-    /** Returns the latency above which a replica is never selected while the quickest one is idle. */
-    private long computeSlowLatencyNanos(long nowNanos) {
+    private long findMinLatencyNanos(long nowNanos) {
         long minLatencyNanos = Long.MAX_VALUE;
         for (Replica replica : replicas) {
             LeafConnection connection = replica.getConnection();
@@ -148,13 +174,13 @@ public final class ReplicaSet {
                 minLatencyNanos = Math.min(minLatencyNanos, estimateLatencyNanos(connection, nowNanos));
             }
         }
-        return (long) (Math.sqrt(2) * minLatencyNanos);
+        return minLatencyNanos;
     }
 
     /** Partitions permute the factors differently, so that a request's leaves are not all in one zone. */
     private double getCostFactor(long seed, int index) {
-        int subsetSize = Math.min(replicas.size(), SUBSET_SIZE);
-        int permutedIndex = index - index % subsetSize + Math.floorMod(index + partitionHash, subsetSize);
+        int memberCount = Math.min(replicas.size(), subsetSize);
+        int permutedIndex = index - index % memberCount + Math.floorMod(index + partitionHash, memberCount);
         return new SplittableRandom(seed + permutedIndex).nextDouble(1, 2);
     }
 

@@ -18,10 +18,10 @@ class ByteBudgetTest {
     private final ByteBudget budget = new ByteBudget(1);
 
     @Test
-    void reservedSavingsAreUnavailableUntilTheAccountCloses() {
+    void reservedCreditIsUnavailableUntilTheAccountCloses() {
         assertThat(reserveAllHedges()).isZero();
-        budget.addInitialSavings(REQUIRED_BYTES);
-        budget.addInitialSavings(REQUIRED_BYTES);
+        budget.addInitialCredit(REQUIRED_BYTES);
+        budget.addInitialCredit(REQUIRED_BYTES);
         ByteBudget.Account account = budget.openAccount(false);
         assertThat(account.tryReserveFrames(REQUIRED_BYTES, HEDGE_BYTES, HEDGE_BYTES))
                 .isTrue();
@@ -35,7 +35,7 @@ class ByteBudgetTest {
     }
 
     @Test
-    void savingsAreLimitedAndSmallRequestKeepsThem() {
+    void balanceIsLimitedAndSmallRequestKeepsIt() {
         IntStream.range(0, 100).forEach(_ -> sendSmallFrame(REQUIRED_BYTES));
         sendSmallFrame(1000);
         assertThat(reserveAllHedges()).isEqualTo(4);

@@ -349,7 +349,9 @@ class FaultScenarioTest {
                         largeCluster.getLeafProcess("p0-" + (index + 10) % 12).crash());
         largeCluster.events.advanceMillis(1000);
         assertThat(largeCluster.runTraffic(200)).allMatch(CheckedRequest::isComplete);
-        assertThat(largeCluster.getLeafProcess("p1-9").links).isEmpty();
+        // Each of the two roots uses half of an intact partition, with both of its lanes.
+        assertThat(IntStream.range(0, 12).mapToObj(index -> largeCluster.getLeafProcess("p1-" + index).links))
+                .allMatch(links -> links.size() == 2);
     }
 
     private static Map<String, Long> countByLeaf(List<ScoreResult> results) {

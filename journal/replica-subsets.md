@@ -1,0 +1,38 @@
+# One subset of replicas per root
+
+## Problem
+
+Each lane connected to its own 3 replicas per partition. A root with 7 busy lanes then used all of 20 replicas, and needed 800 mirrors
+where it has 192 (row-reuse-designs.md). A subset also moved only away from replicas that were down, although about a tenth of the machines
+are slow at any time. A slow member got no calls, so it left the partition with fewer replicas to hedge to.
+
+## Design
+
+docs/architecture.md has the rules. Lanes enter the ring at the same offset and share only the list of excluded replicas. Each lane still
+finds out by itself which replicas are down, so no lane waits for another.
+
+These options were judged, and not measured:
+
+| Option | Why not |
+| --- | --- |
+| Always 3 replicas | One root with one partition of 10 replicas would leave 7 idle, which it used before. With few partitions the subset is larger. |
+| Growing the subset while all members are busy | A saturated link makes all members of all partitions look busy, so the root would run out of mirrors just when it is overloaded. |
+| Comparing a replica with other partitions | A partition with an expensive model would replace its members for ever. So a subset whose members are all equally slow stays. |
+| Excluding a replica for good | The roots' subsets would drift into an uneven load. |
+
+## Results
+
+`SlowMachineTest`, which hedge-policy.md describes, with five seeds. Each cell is the range of the p99 in milliseconds.
+
+| Step | 2 replicas | 6 replicas |
+| --- | ---: | ---: |
+| A subset per lane | 29.2-50.7 | 22.0-25.1 |
+| One subset that replaces slow members | 31.9-43.8 | 19.1-20.1 |
+| ... and a stall counts as a sample of at most 40 ms | 29.8-42.4 | 19.8-20.2 |
+| ... or requests avoid a lane with a stalled partition | 33.3-40.7 | 19.1-20.1 |
+| **... and both** | **29.5-30.4** | **19.8-20.2** |
+
+With 2 replicas there is nothing to replace, so the first two rows differ only by chance, and in each row one seed completed less than 99.9%.
+The tail there comes from a stalled connection to the quick replica while the other replica is slow. The stall's late answers then kept the
+estimate high for several more heartbeats, and meanwhile the root's other lane had a working connection to the same leaf. Neither fix alone
+removes that tail.
