@@ -44,3 +44,8 @@ completed too little. The causes were in admission, and admission.md has the fix
 
 An overloaded root at first sent no failovers either. With a leaf paused at twice the goodput, one second then completed 134 requests
 against a goodput of 175. A silent replica's calls now fail over under overload too.
+
+## An outdated usual latency
+
+After a slowdown and then 15 s without traffic, one failed replica cost a partition in 11 of 1,000 schedules. Three times the usual latency,
+which only calls correct, was beyond the deadline. A call now waits at most half of its time, unless the recent latency is long too.

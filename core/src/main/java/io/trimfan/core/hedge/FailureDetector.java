@@ -94,9 +94,12 @@ public final class FailureDetector {
         return isSuspected(nowNanos, Long.MAX_VALUE);
     }
 
-    /** Like {@link #isSuspected(long)}, for a call whose {@code timeoutNanos} may be too short for the usual minimum. */
+    /** Like {@link #isSuspected(long)}, for a call whose {@code timeoutNanos} may be too short for the usual silence. */
     public synchronized boolean isSuspected(long nowNanos, long timeoutNanos) {
         long minSilenceNanos = Math.min(MIN_SUSPECT_SILENCE_NANOS, timeoutNanos / 2);
-        return getSilenceNanos(nowNanos) >= Math.max(minSilenceNanos, SUSPECT_LATENCY_FACTOR * usualLatencyNanos);
+        // Only calls correct the usual latency, so after an idle period it may be that of a slowdown which has ended.
+        long maxSilenceNanos = Math.max(timeoutNanos / 2, SUSPECT_LATENCY_FACTOR * recentLatencyNanos);
+        return getSilenceNanos(nowNanos)
+                >= Math.clamp(SUSPECT_LATENCY_FACTOR * usualLatencyNanos, minSilenceNanos, maxSilenceNanos);
     }
 }

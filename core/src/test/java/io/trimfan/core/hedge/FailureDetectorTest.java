@@ -60,6 +60,17 @@ class FailureDetectorTest {
     }
 
     @Test
+    void outdatedUsualLatencyDoesNotPostponeSuspicionBeyondHalfOfTheTimeout() {
+        long timeoutNanos = 2 * LATENCY_NANOS;
+        long nowNanos = recordSlowCalls() + 10 * IDLE_HALF_LIFE_NANOS;
+        detector.recordRequest(nowNanos);
+        assertThat(detector.isSuspected(nowNanos + timeoutNanos / 2 - 1, timeoutNanos))
+                .isFalse();
+        assertThat(detector.isSuspected(nowNanos + timeoutNanos / 2, timeoutNanos))
+                .isTrue();
+    }
+
+    @Test
     void shortTimeoutShortensTheSilenceAndIdleTimeIsNoSilence() {
         detector.recordRequest(1000);
         assertThat(detector.isSuspected(1049, 100)).isFalse();
