@@ -103,3 +103,7 @@ The first rolling restart under load lost 73 requests. A restarted leaf reported
 reconnect backoff of up to 500 ms, and its peer then withdrew. A leaf then reported ready no earlier than 1 s after it
 started listening. Once the warm-up took longer than that, the test lost 10 requests on two cores, probably because the peer's
 withdrawal overtook the announcement. The second now runs from the announcement, and three runs on two cores lost none.
+
+A fixed delay, which had grown to 3 s, is too long for most restarts and too short for a slow root. Now each root acknowledges the
+announcement on every connection, and the leaf compares that with the roots in the registry. Asking the roots over HTTP would have needed
+another token on every leaf. A root that uses other replicas sends nothing, so a timeout of 10 s remains.

@@ -33,9 +33,11 @@ public final class LeafMemory {
 
     private final long rowCacheBytes;
     private final int scorerCount;
+    private final Runnable fullCollection;
 
     /** Creates the budget of a leaf with an off-heap cache of {@code rowCacheBytes}, and one scorer per thread. */
-    LeafMemory(long rowCacheBytes, int scorerCount) {
+    LeafMemory(long rowCacheBytes, int scorerCount, Runnable fullCollection) {
+        this.fullCollection = fullCollection;
         this.rowCacheBytes = rowCacheBytes;
         this.scorerCount = scorerCount;
     }
@@ -71,13 +73,13 @@ public final class LeafMemory {
         };
     }
 
-    private static void checkFreeHeap(LongPredicate suffices) {
+    private void checkFreeHeap(LongPredicate suffices) {
         long freeBytes = getFreeHeapBytes();
         if (suffices.test(freeBytes)) {
             return;
         }
         // The used heap includes garbage. A full collection pauses the leaf, so it is the last resort.
-        System.gc();
+        fullCollection.run();
         long collectedFreeBytes = getFreeHeapBytes();
         if (collectedFreeBytes <= freeBytes || !suffices.test(collectedFreeBytes)) {
             throw new TrimfanException(

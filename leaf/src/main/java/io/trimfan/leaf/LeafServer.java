@@ -10,6 +10,7 @@ import io.trimfan.core.deployment.Topology;
 import io.trimfan.node.AdminServer;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.NodeOptions;
+import io.trimfan.node.OldGenerationCollector;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.DesiredState;
@@ -17,7 +18,6 @@ import io.trimfan.transport.SignatureCodec;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,18 +29,13 @@ import org.slf4j.LoggerFactory;
 public final class LeafServer implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(LeafServer.class);
 
-    /**
-     * The health endpoint reports readiness this much later, once the roots have reconnected and read the announcement.
-     * Otherwise a rolling restart could withdraw the other replica first.
-     */
-    private static final Duration RECONNECT_GRACE_PERIOD = Duration.ofSeconds(3);
-
     private final LeafOptions options;
     private final NodeOptions node;
     private final PrometheusMeterRegistry meterRegistry = Metrics.createRegistry();
     private final LeafMetrics metrics = new LeafMetrics(meterRegistry);
     private final ExecutorService loaderThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("model-loader").daemon().factory());
+    private final RootConnections roots = new RootConnections();
     private final LeafMemory memory;
     private final RowAssembler rows;
     private final AdminServer adminServer;
@@ -48,7 +43,7 @@ public final class LeafServer implements AutoCloseable {
     private final RegistryClient registry;
     private volatile @Nullable ModelManager models;
     private volatile @Nullable LeafRecord publishedRecord;
-    private volatile long readySinceNanos;
+    private volatile @Nullable RootWait rootWait;
     /** Only {@code loaderThread} accesses it. */
     private boolean requestPathWarm;
 
@@ -56,7 +51,7 @@ public final class LeafServer implements AutoCloseable {
     public LeafServer(LeafOptions options) {
         this.options = options;
         node = options.node();
-        memory = new LeafMemory(options.rowCacheBytes(), node.threadCount());
+        memory = new LeafMemory(options.rowCacheBytes(), node.threadCount(), this::collectGarbage);
         rows = new RowAssembler(options.rowCacheBytes(), new SecureRandom().nextLong(), meterRegistry);
         adminServer =
                 AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
@@ -82,12 +77,13 @@ public final class LeafServer implements AutoCloseable {
         }
         logger.info("Reading the registry at {}", node.registry());
         ModelManager manager = createdManager.join();
+        OldGenerationCollector.startThread(this::collectGarbage);
         models = manager;
         int port = LinkServer.listen(
                 eventLoops,
                 node.bindAddress(),
                 node.credentials().getTls(),
-                () -> new LeafSession(manager, rows, node.credentials(), metrics));
+                () -> new LeafSession(manager, rows, roots, node.credentials(), metrics));
 
         Runnable publisher = () -> publishRecord(manager.getState(), node.resolveAdvertisedAddress(port));
         manager.addListener(publisher);
@@ -111,9 +107,12 @@ public final class LeafServer implements AutoCloseable {
 
     private boolean isReady() {
         LeafRecord current = publishedRecord;
-        return current != null
-                && current.ready()
-                && System.nanoTime() - readySinceNanos > RECONNECT_GRACE_PERIOD.toNanos();
+        RootWait wait = rootWait;
+        return current != null && current.ready() && (current.model() == null || (wait != null && wait.isDone()));
+    }
+
+    private void collectGarbage() {
+        roots.runPause(System::gc);
     }
 
     private CompletableFuture<LoadedModel> loadModel(ModelVersion name) {
@@ -139,6 +138,8 @@ public final class LeafServer implements AutoCloseable {
         if (!requestPathWarm) {
             requestPathWarm = true;
             LeafWarmUp.warmUpScoring(model, options.expectsRowReuse());
+            // Promotes the long-lived objects now, instead of in long young collections under traffic.
+            collectGarbage();
         }
     }
 
@@ -163,8 +164,8 @@ public final class LeafServer implements AutoCloseable {
                 error);
         if (!current.equals(publishedRecord)) {
             LeafRecord previous = publishedRecord;
-            if (previous == null || !previous.ready()) {
-                readySinceNanos = System.nanoTime();
+            if (model != null && (previous == null || previous.model() == null)) {
+                rootWait = new RootWait(roots, registry::listRootIds, RootWait.TIMEOUT);
             }
             logger.info("{}", current);
             registry.registerLeaf(current);

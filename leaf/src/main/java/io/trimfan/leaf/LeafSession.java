@@ -48,6 +48,7 @@ public final class LeafSession implements LinkListener {
 
     private final ModelManager models;
     private final RowAssembler rows;
+    private final RootConnections roots;
     private final Credentials credentials;
     private final LeafMetrics metrics;
     private final QueueDelayEstimator queueDelay = new QueueDelayEstimator();
@@ -61,9 +62,15 @@ public final class LeafSession implements LinkListener {
     private @Nullable Signature unionSignature;
     private @Nullable Signature signatureWithinUnion;
 
-    public LeafSession(ModelManager models, RowAssembler rows, Credentials credentials, LeafMetrics metrics) {
+    public LeafSession(
+            ModelManager models,
+            RowAssembler rows,
+            RootConnections roots,
+            Credentials credentials,
+            LeafMetrics metrics) {
         this.rows = rows;
         this.models = models;
+        this.roots = roots;
         this.credentials = credentials;
         this.metrics = metrics;
     }
@@ -92,6 +99,7 @@ public final class LeafSession implements LinkListener {
                 getLink().send(ping);
             }
             case DesiredState desiredState -> models.updateDesiredState(desiredState);
+            case Message.Acknowledgement acknowledgement -> roots.addConnection(getLink(), acknowledgement);
             case UnionDefinition definition -> {
                 unionSignature = definition.signature();
                 signatureWithinUnion = null;
@@ -105,6 +113,9 @@ public final class LeafSession implements LinkListener {
     @Override
     public void onClose(@Nullable Throwable cause) {
         unsubscribe.run();
+        if (link != null) {
+            roots.removeConnection(link);
+        }
         if (idleCheck != null) {
             idleCheck.cancel();
         }

@@ -30,6 +30,7 @@ import io.trimfan.transport.Message.SignatureMismatch;
 import io.trimfan.transport.Message.Standby;
 import io.trimfan.transport.Payload;
 import io.trimfan.transport.ProtocolException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +66,8 @@ class LeafSessionTest {
     @AutoClose
     private final RowAssembler rows = new RowAssembler(TrimmedRowCache.MIN_CAPACITY, 1, meters);
 
-    private final LeafSession session = new LeafSession(models, rows, CREDENTIALS, new LeafMetrics(meters));
+    private final RootConnections roots = new RootConnections();
+    private final LeafSession session = new LeafSession(models, rows, roots, CREDENTIALS, new LeafMetrics(meters));
 
     @BeforeEach
     void openSession() {
@@ -98,6 +100,37 @@ class LeafSessionTest {
                 new Hello(1, 2, IDENTITY, "wrong"),
                 new Hello(98, 99, IDENTITY, TOKEN),
                 new Hello(1, 2, new LeafIdentity("cluster", "p1", "p1-0"), TOKEN));
+    }
+
+    @Test
+    void rootIsMissingUnlessAllItsConnectionsAreAcknowledged() {
+        List<String> rootIds = List.of("r0", "r1");
+        Message.Acknowledgement acknowledgement = new Message.Acknowledgement("r0", 2);
+        roots.addConnection(new FakeLink(scheduler), acknowledgement);
+        completeHandshake(3);
+        assertThat(roots.findMissingRoots(rootIds)).containsOnly("r0", "r1");
+
+        session.onMessage(acknowledgement, 0);
+        assertThat(roots.findMissingRoots(rootIds)).containsOnly("r1");
+
+        session.onClose(null);
+        assertThat(roots.findMissingRoots(rootIds)).containsOnly("r0", "r1");
+    }
+
+    @Test
+    void pauseRunsBetweenTwoNotices() {
+        completeHandshake(3);
+        session.onMessage(new Message.Acknowledgement("r0", 1), 0);
+        List<Message.PauseNotice> latestNotices = new ArrayList<>();
+        Runnable recordNotice = () -> {
+            scheduler.advanceToMillis(1);
+            latestNotices.add(link.getLatest(Message.PauseNotice.class));
+        };
+
+        roots.runPause(recordNotice);
+        recordNotice.run();
+
+        assertThat(latestNotices).extracting(Message.PauseNotice::pausing).containsExactly(true, false);
     }
 
     @Test

@@ -8,39 +8,43 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Runs a full collection once the serial collector's old generation has outgrown the size that the last one gave it.
+ * Starts a full collection once half of the space that the last one left free in the serial collector's old generation
+ * is used.
  *
- * <p>JDK 25 expands that generation to the maximum heap size before it collects it, so a node's resident memory would
- * grow with every model version that it has held. See journal/memory-growth.md.
+ * <p>JDK 25 would instead expand that generation to the maximum heap size, so resident memory would grow with every
+ * model version, and young collections would take the page faults. See journal/memory-growth.md.
  */
 public final class OldGenerationCollector {
     private static final String SERIAL_POOL_NAME = "Tenured Gen";
-    private static final Duration MAX_CHECK_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration MAX_CHECK_INTERVAL = Duration.ofSeconds(10);
 
     private OldGenerationCollector() {}
 
-    /** Starts a daemon thread, unless the JVM uses another collector. */
-    public static void startThread() {
-        startThread(MAX_CHECK_INTERVAL);
+    /** Starts a daemon thread that calls {@code fullCollection}, unless the JVM uses another collector. */
+    public static void startThread(Runnable fullCollection) {
+        startThread(fullCollection, MAX_CHECK_INTERVAL);
     }
 
-    static void startThread(Duration maxCheckInterval) {
+    static void startThread(Runnable fullCollection, Duration maxCheckInterval) {
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (pool.getName().equals(SERIAL_POOL_NAME)) {
-                Thread.ofPlatform().name("old-generation").daemon().start(() -> runChecks(pool, maxCheckInterval));
+                Thread.ofPlatform()
+                        .name("old-generation")
+                        .daemon()
+                        .start(() -> runChecks(pool, fullCollection, maxCheckInterval));
             }
         }
     }
 
-    private static void runChecks(MemoryPoolMXBean pool, Duration maxCheckInterval) {
+    private static void runChecks(MemoryPoolMXBean pool, Runnable fullCollection, Duration maxCheckInterval) {
         while (true) {
             // Replicas load the same versions at the same time. The random interval keeps their pauses apart.
             Uninterruptibles.sleepUninterruptibly(
                     Duration.ofNanos(ThreadLocalRandom.current().nextLong(maxCheckInterval.toNanos())));
-            MemoryUsage usage = pool.getUsage();
-            if (usage.getCommitted()
-                    > Math.max(usage.getInit(), pool.getCollectionUsage().getCommitted())) {
-                System.gc();
+            MemoryUsage collected = pool.getCollectionUsage();
+            long capacityBytes = collected.getCommitted() == 0 ? collected.getInit() : collected.getCommitted();
+            if (pool.getUsage().getUsed() > (collected.getUsed() + capacityBytes) / 2) {
+                fullCollection.run();
             }
         }
     }

@@ -22,7 +22,7 @@ class OldGenerationCollectorTest {
             for (int index = 0; index < 4_000; index++) {
                 LIVE_ARRAYS[index % LIVE_ARRAYS.length] = new byte[100_000];
             }
-            OldGenerationCollector.startThread(Duration.ofMillis(10));
+            OldGenerationCollector.startThread(System::gc, Duration.ofMillis(10));
             long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
             while (getUsedMegabytes() > 100 && System.nanoTime() - deadlineNanos < 0) {
                 Thread.sleep(10);

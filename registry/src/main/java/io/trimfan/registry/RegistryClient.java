@@ -80,6 +80,11 @@ public final class RegistryClient implements AutoCloseable {
         registration.updateRecord(RegistryPaths.toRootPath(root.rootId()), root, null);
     }
 
+    /** Blocks until the IDs of the roots with a registry session are read. */
+    public List<String> listRootIds() {
+        return session.runOperation(znodes -> znodes.listChildren(RegistryPaths.ROOTS));
+    }
+
     public RegistrySession getSession() {
         return session;
     }

@@ -23,6 +23,9 @@ public sealed interface Message {
     /** The first protocol version with deployments of record version 2, and with the scoring time in a reply. */
     int USER_CANARY_PROTOCOL_VERSION = 3;
 
+    /** The first protocol version with {@link Acknowledgement} and {@link PauseNotice}. */
+    int ACKNOWLEDGEMENT_PROTOCOL_VERSION = 3;
+
     /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
     int ANY_VERSION = 0;
 
@@ -89,6 +92,16 @@ public sealed interface Message {
 
     /** The leaf accepts no new requests, because it is draining or has no model. */
     record Withdrawal() implements Message {}
+
+    /**
+     * The root has read the {@link Announcement} with which the leaf began to serve.
+     *
+     * @param connectionCount the number of connections that the root opens to a leaf
+     */
+    record Acknowledgement(String rootId, int connectionCount) implements Message {}
+
+    /** While {@code pausing}, the leaf may answer late, so the root should prefer other replicas. */
+    record PauseNotice(boolean pausing) implements Message {}
 
     /** Defines the signature of the untrimmed payloads that follow on this connection. */
     record UnionDefinition(Signature signature) implements Message {}

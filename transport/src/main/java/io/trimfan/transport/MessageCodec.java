@@ -46,6 +46,8 @@ public final class MessageCodec {
     private static final int CACHE_QUERY = 13;
     private static final int MISSING_ROWS = 14;
     private static final int STANDBY = 15;
+    private static final int ACKNOWLEDGEMENT = 16;
+    private static final int PAUSE_NOTICE = 17;
 
     // The kinds of a score request's payload.
     private static final int PLAIN_PAYLOAD = 0;
@@ -95,6 +97,11 @@ public final class MessageCodec {
                 yield STANDBY;
             }
             case Withdrawal _ -> WITHDRAWAL;
+            case Message.Acknowledgement _ -> writeJson(ACKNOWLEDGEMENT, message, body);
+            case Message.PauseNotice notice -> {
+                fields.writeBoolean(notice.pausing());
+                yield PAUSE_NOTICE;
+            }
             case UnionDefinition definition -> {
                 SignatureCodec.writeSignature(body, definition.signature());
                 yield UNION_DEFINITION;
@@ -152,6 +159,8 @@ public final class MessageCodec {
                 case ANNOUNCEMENT -> readAnnouncement(fields, body);
                 case STANDBY -> new Message.Standby(body.isReadable() ? readAnnouncement(fields, body) : null);
                 case WITHDRAWAL -> new Withdrawal();
+                case ACKNOWLEDGEMENT -> readJson(body, Message.Acknowledgement.class);
+                case PAUSE_NOTICE -> new Message.PauseNotice(fields.readBoolean());
                 case UNION_DEFINITION -> new UnionDefinition(SignatureCodec.readSignature(body));
                 case SCORE_REQUEST -> readRequest(fields, frame.body());
                 case SCORE_REPLY -> readReply(fields, body);

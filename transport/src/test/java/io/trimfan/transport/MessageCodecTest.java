@@ -155,6 +155,8 @@ class MessageCodecTest {
                 new Message.Standby(new Announcement(4, "click", "6", SIGNATURE)),
                 new Message.Standby(null),
                 new Withdrawal(),
+                new Message.Acknowledgement("r0", 4),
+                new Message.PauseNotice(true),
                 new Message.ObsoleteRequest(random.nextLong()),
                 new MissingRows(random.nextLong(), BitSet.valueOf(content), report),
                 new UnionDefinition(SIGNATURE),

@@ -4,7 +4,6 @@ import io.trimfan.leaf.LeafMemory;
 import io.trimfan.leaf.LeafOptions;
 import io.trimfan.leaf.LeafServer;
 import io.trimfan.node.NodeOptions;
-import io.trimfan.node.OldGenerationCollector;
 import io.trimfan.root.engine.RowReuse;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +53,6 @@ public final class LeafCommand implements Callable<Integer> {
                 : (long) rowCacheMegabytes << 20;
         LeafServer server = new LeafServer(new LeafOptions(node, partition, adminPort, rowCacheBytes, expectsRowReuse));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
-        OldGenerationCollector.startThread();
         server.start();
         Thread.currentThread().join();
         return 0;

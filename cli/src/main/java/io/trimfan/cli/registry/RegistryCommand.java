@@ -58,7 +58,7 @@ public final class RegistryCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<MemberAddress> addresses =
                 members.stream().map(MemberAddress::parse).toList();
-        OldGenerationCollector.startThread();
+        OldGenerationCollector.startThread(System::gc);
         RegistryServer.start(new RegistryOptions(
                         id, dataDirectory, host, port, addresses, Credentials.load(credentialsFile)))
                 .awaitTermination();

@@ -101,7 +101,7 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         LeafConnection other = findConnection(nowNanos);
-        if (other == null || other.getDetector().isSuspected(nowNanos)) {
+        if (other == null || other.isEjected(nowNanos)) {
             return;
         }
         HedgePolicy policy = replicas.getHedgePolicy();

@@ -82,6 +82,7 @@ public final class ScoringEngine implements ScoringService {
                     context.metrics(),
                     context.admission(),
                     settings.credentials(),
+                    settings.rootId(),
                     runtimes.size());
             ConnectionPool connections = new ConnectionPool(laneContext, settings.getRootOrdinal());
             lanes.add(new Lane(

@@ -20,4 +20,5 @@ public record LaneContext(
         RootMetrics metrics,
         AdmissionController admission,
         Credentials credentials,
+        String rootId,
         int laneCount) {}

@@ -66,6 +66,7 @@ public final class LeafConnection implements LinkListener {
     private boolean established;
     private boolean pingPending;
     private boolean suspected;
+    private boolean pausing;
     private boolean closed;
 
     LeafConnection(LaneContext context, LeafIdentity identity, Consumer<@Nullable Throwable> closeListener) {
@@ -134,6 +135,11 @@ public final class LeafConnection implements LinkListener {
         return detector;
     }
 
+    /** Whether the leaf is unlikely to answer soon, so that it gets frames only if no other replica can. */
+    public boolean isEjected(long nowNanos) {
+        return pausing || detector.isSuspected(nowNanos);
+    }
+
     Health getHealth(long nowNanos) {
         if (!established || closed) {
             return Health.DISCONNECTED;
@@ -141,7 +147,7 @@ public final class LeafConnection implements LinkListener {
         if (announcement == null) {
             return Health.NOT_SERVING;
         }
-        return detector.isSuspected(nowNanos) ? Health.EJECTED : Health.SERVING;
+        return isEjected(nowNanos) ? Health.EJECTED : Health.SERVING;
     }
 
     boolean hasCapacity() {
@@ -212,7 +218,14 @@ public final class LeafConnection implements LinkListener {
                 pingPending = false;
                 detector.recordProbeAnswer(ping.sentNanos(), nowNanos);
             }
-            case Announcement newAnnouncement -> replaceAnnouncement(newAnnouncement);
+            case Announcement newAnnouncement -> {
+                if (announcement == null
+                        && handshake.getProtocolVersion() >= Message.ACKNOWLEDGEMENT_PROTOCOL_VERSION) {
+                    requireNonNull(link).send(new Message.Acknowledgement(context.rootId(), context.laneCount()));
+                }
+                replaceAnnouncement(newAnnouncement);
+            }
+            case Message.PauseNotice notice -> pausing = notice.pausing();
             case Withdrawal _ -> replaceAnnouncement(null);
             case Message.Standby standby -> replaceStandby(standby.version());
             case DesiredState state -> {

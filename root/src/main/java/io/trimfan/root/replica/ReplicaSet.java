@@ -67,7 +67,7 @@ public final class ReplicaSet {
                 continue;
             }
             double cost = computeCost(connection, nowNanos) * getCostFactor(seed, index);
-            boolean suspected = connection.getDetector().isSuspected(nowNanos);
+            boolean suspected = connection.isEjected(nowNanos);
             if (suspected == bestSuspected ? cost < bestCost : bestSuspected) {
                 best = connection;
                 bestCost = cost;

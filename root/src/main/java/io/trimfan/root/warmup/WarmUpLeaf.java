@@ -49,6 +49,7 @@ final class WarmUpLeaf implements LinkListener {
                         requireNonNull(announcementByPartition.get(hello.leaf().partition())));
             }
             case ScoreRequest request -> root.send(answerRequest(request));
+            case Message.Acknowledgement _ -> {}
             default -> root.send(message);
         }
     }

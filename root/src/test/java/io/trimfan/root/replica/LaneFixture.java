@@ -35,6 +35,7 @@ final class LaneFixture {
             new RootMetrics(new SimpleMeterRegistry()),
             new AdmissionController(scheduler::getNanoTime, RootMemory.createRowBudget(0)),
             Credentials.NONE,
+            "r0",
             1);
 
     static Message.ScoreRequest createRequest(long requestId) {

@@ -58,6 +58,17 @@ class LeafConnectionTest {
                 new Message.MissingRows(REQUEST_ID, new BitSet(), new CacheReport(0, new long[0], 0, true)));
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 0", "3, 1"})
+    void firstAnnouncementIsAcknowledgedFromProtocolVersion3(int protocolVersion, int expectedCount) {
+        sendRequest(protocolVersion);
+        connection.onMessage(new Message.Announcement(2, "click", "v2", SIGNATURE), 0);
+
+        assertThat(lane.links.get(ADDRESS).getMessages())
+                .filteredOn(new Message.Acknowledgement("r0", 1)::equals)
+                .hasSize(expectedCount);
+    }
+
     @Test
     void silentLeafIsClosedAfterTimeout() {
         sendRequest(2);

@@ -67,6 +67,18 @@ class ReplicaSetTest {
     }
 
     @Test
+    void pausingReplicaIsSelectedOnlyIfNoOtherMatches() {
+        LeafConnection pausing = lane.connections.get("d");
+
+        pausing.onMessage(new Message.PauseNotice(true), 0);
+        assertThat(countSelections()).containsOnlyKeys("e", "a");
+        assertThat(replicas.selectConnection(pausing::equals, 1, 0)).isSameAs(pausing);
+
+        pausing.onMessage(new Message.PauseNotice(false), 0);
+        assertThat(countSelections()).containsOnlyKeys("d", "e", "a");
+    }
+
+    @Test
     void busyAndWithdrawnReplicasAreAvoided() {
         var _ = lane.connections
                 .get("d")

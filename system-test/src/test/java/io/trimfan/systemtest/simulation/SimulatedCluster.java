@@ -17,6 +17,7 @@ import io.trimfan.leaf.LeafMetrics;
 import io.trimfan.leaf.LeafSession;
 import io.trimfan.leaf.LoadedModel;
 import io.trimfan.leaf.ModelManager;
+import io.trimfan.leaf.RootConnections;
 import io.trimfan.leaf.RowAssembler;
 import io.trimfan.node.Credentials;
 import io.trimfan.reuse.leaf.TrimmedRowCache;
@@ -219,7 +220,7 @@ final class SimulatedCluster implements AutoCloseable {
                         process,
                         listener,
                         leaf.process,
-                        new LeafSession(leaf.models, leaf.rows, Credentials.NONE, leaf.metrics));
+                        new LeafSession(leaf.models, leaf.rows, new RootConnections(), Credentials.NONE, leaf.metrics));
             }
         });
 

@@ -60,7 +60,8 @@ final class SimulatedLink implements Link {
         if (message instanceof Message.ScoreRequest || message instanceof Message.ScoreReply) {
             lastDeliveryNanos = Math.max(lastDeliveryNanos, process.consumeFrameCpu());
         }
-        if (!closed) {
+        // Only the readiness endpoint, which is not simulated, depends on an acknowledgement.
+        if (!closed && !(message instanceof Message.Acknowledgement)) {
             Runnable delivery = () -> deliver(() -> peer.receiveFrame(bytes, corrupt));
             if (process.uplink == null) {
                 delivery.run();

@@ -1,0 +1,60 @@
+package io.trimfan.leaf;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.transport.Link;
+import io.trimfan.transport.Message.Acknowledgement;
+import io.trimfan.transport.Message.PauseNotice;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The connections on which a root has acknowledged that this leaf serves. Thread-safe. */
+public final class RootConnections {
+    /** Lets the roots read a {@link PauseNotice}, and the leaf answer the frames that they sent before. */
+    private static final Duration NOTICE_PERIOD = Duration.ofMillis(200);
+
+    private final Map<Link, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
+
+    void addConnection(Link link, Acknowledgement acknowledgement) {
+        acknowledgements.put(link, acknowledgement);
+    }
+
+    void removeConnection(Link link) {
+        acknowledgements.remove(link);
+    }
+
+    /** Returns those of {@code rootIds} that have not acknowledged on all their connections. */
+    Set<String> findMissingRoots(Collection<String> rootIds) {
+        Set<String> missingIds = new HashSet<>(rootIds);
+        Multiset<Acknowledgement> counts = HashMultiset.create(acknowledgements.values());
+        counts.forEachEntry((acknowledgement, count) -> {
+            if (count >= acknowledgement.connectionCount()) {
+                missingIds.remove(acknowledgement.rootId());
+            }
+        });
+        return missingIds;
+    }
+
+    /** Runs {@code pause}, which stops all threads of the process, while the roots prefer other replicas. */
+    synchronized void runPause(Runnable pause) {
+        Set<Link> links = Set.copyOf(acknowledgements.keySet());
+        sendNotice(links, true);
+        try {
+            if (!links.isEmpty()) {
+                Uninterruptibles.sleepUninterruptibly(NOTICE_PERIOD);
+            }
+            pause.run();
+        } finally {
+            sendNotice(links, false);
+        }
+    }
+
+    private static void sendNotice(Set<Link> links, boolean pausing) {
+        links.forEach(link -> link.getScheduler().execute(() -> link.send(new PauseNotice(pausing))));
+    }
+}
