@@ -9,6 +9,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.admission.MemoryBudget.Reservation;
 import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.RecentRowSize;
 import io.trimfan.root.scoring.ScoreQuery;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ public final class RequestPermit implements Permit {
 
     @GuardedBy("this")
     private long bodyNanos;
+
+    @GuardedBy("this")
+    private RecentRowSize rowSize = new RecentRowSize();
 
     @GuardedBy("this")
     private boolean isReleasedByCaller;
@@ -71,13 +75,18 @@ public final class RequestPermit implements Permit {
         }
     }
 
+    @Override
+    public synchronized void useRowSize(RecentRowSize connectionRowSize) {
+        rowSize = connectionRowSize;
+    }
+
     /** Takes the share of a decoded request, or throws {@link Code#RESOURCE_EXHAUSTED}. */
     public synchronized void start(ScoreQuery query, int partitionCount, Catalog catalog) {
         int candidateCount = query.candidateIds().length;
         // Both bytes and CPU time are about proportional to the number of scores.
         long cost = (long) (candidateCount + FRAME_COST) * Math.max(1, partitionCount);
         long timeoutNanos = query.timeout().toNanos();
-        Reservation memory = rowMemory.reserveEstimate(catalog, candidateCount, partitionCount);
+        Reservation memory = rowMemory.reserveEstimate(rowSize, catalog, candidateCount, partitionCount);
         if (!controller.tryStartRequest(cost)) {
             memory.close();
             throw createOverloadError();
@@ -93,7 +102,7 @@ public final class RequestPermit implements Permit {
 
     /** Counts the fetched rows, or throws {@link Code#RESOURCE_EXHAUSTED} or {@link Code#TOO_LARGE}. */
     public synchronized void reserveRows(FetchedRows user, FetchedRows candidates) {
-        rowMemory.reserveRows(requireNonNull(share).memory, user, candidates, share.partitionCount);
+        rowMemory.reserveRows(rowSize, requireNonNull(share).memory, user, candidates, share.partitionCount);
     }
 
     /** Ends the engine's use of the permit. {@code complete} tells that the store and every partition answered in time. */

@@ -7,7 +7,7 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.admission.MemoryBudget.Reservation;
-import java.util.concurrent.atomic.AtomicLong;
+import io.trimfan.root.scoring.RecentRowSize;
 
 /**
  * Counts the rows and scores of the requests in progress. The size of a row is known only after its fetch, so a request
@@ -21,8 +21,8 @@ final class RowMemory {
 
     private final MemoryBudget budget;
 
-    /** The mean row size of recent requests. It follows a rise at once, and a fall gradually. */
-    private final AtomicLong recentRowBytes = new AtomicLong();
+    /** The mean row size of the last request, which stands in for that of a connection's first one. */
+    private volatile long lastRowBytes;
 
     private volatile CatalogRowSize catalogRowSize = new CatalogRowSize(Catalog.EMPTY, 0);
 
@@ -31,19 +31,24 @@ final class RowMemory {
     }
 
     /** Reserves what a request is likely to need. An estimate alone refuses no request on an idle root. */
-    Reservation reserveEstimate(Catalog catalog, int candidateCount, int partitionCount) {
-        long rowBytes = candidateCount * Math.max(recentRowBytes.get(), getFixedRowBytes(catalog));
+    Reservation reserveEstimate(RecentRowSize rowSize, Catalog catalog, int candidateCount, int partitionCount) {
+        long rowBytes = candidateCount * Math.max(rowSize.getBytesOrDefault(lastRowBytes), getFixedRowBytes(catalog));
         Reservation reservation = budget.openReservation();
         resizeReservation(
                 reservation, Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, partitionCount)));
         return reservation;
     }
 
-    void reserveRows(Reservation reservation, FetchedRows user, FetchedRows candidates, int partitionCount) {
+    void reserveRows(
+            RecentRowSize rowSize,
+            Reservation reservation,
+            FetchedRows user,
+            FetchedRows candidates,
+            int partitionCount) {
         long candidateBytes = sumBytes(candidates);
-        recentRowBytes.accumulateAndGet(
-                candidateBytes / Math.max(1, candidates.getCount()),
-                (recent, latest) -> Math.max(latest, (recent + latest) / 2));
+        long meanRowBytes = candidateBytes / Math.max(1, candidates.getCount());
+        rowSize.recordRequest(meanRowBytes);
+        lastRowBytes = meanRowBytes;
         long byteCount = computeBytes(sumBytes(user) + candidateBytes, candidates.getCount(), partitionCount);
         if (byteCount > budget.getCapacity()) {
             throw new TrimfanException(

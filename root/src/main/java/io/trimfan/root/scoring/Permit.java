@@ -12,6 +12,9 @@ public interface Permit {
      */
     default void acceptBody() {}
 
+    /** Estimates the request's memory from its own connection's rows, so that another's large rows cannot get it refused. */
+    default void useRowSize(RecentRowSize connectionRowSize) {}
+
     /** Returns the share. Idempotent, so every path that abandons a request may call it. */
     void release();
 }

@@ -15,6 +15,7 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.root.admission.MemoryBudget.Reservation;
+import io.trimfan.root.scoring.RecentRowSize;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -29,25 +30,39 @@ class RowMemoryTest {
     private static final FetchedRows USER = FetchedRows.of(1, null);
 
     private final RowMemory memory = new RowMemory(new MemoryBudget(640 << 20));
+    private final RecentRowSize rowSize = new RecentRowSize();
 
     @Test
     void rowsOfFixedSizeAreRefusedBeforeTheirFetch() {
         Catalog catalog = Catalog.of(List.of(IDS.withDimension(ELEMENT_COUNT)));
-        Reservation first = memory.reserveEstimate(catalog, 2000, 1);
+        Reservation first = memory.reserveEstimate(rowSize, catalog, 2000, 1);
 
-        assertRefused(() -> memory.reserveEstimate(catalog, 2000, 1), Code.RESOURCE_EXHAUSTED);
+        assertRefused(() -> memory.reserveEstimate(rowSize, catalog, 2000, 1), Code.RESOURCE_EXHAUSTED);
         first.close();
-        assertThat(memory.reserveEstimate(catalog, 2000, 1).getByteCount()).isGreaterThan(2000 << 16);
+        assertThat(memory.reserveEstimate(rowSize, catalog, 2000, 1).getByteCount())
+                .isGreaterThan(2000 << 16);
     }
 
     @Test
     void rowsOfVariableSizeAreRefusedAfterTheirFetchAndThenBeforeIt() {
-        Reservation first = memory.reserveEstimate(LIST_CATALOG, 2000, 1);
-        Reservation second = memory.reserveEstimate(LIST_CATALOG, 2000, 1);
-        memory.reserveRows(first, USER, createRows(2000), 1);
+        Reservation first = memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1);
+        Reservation second = memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1);
+        memory.reserveRows(rowSize, first, USER, createRows(2000), 1);
 
-        assertRefused(() -> memory.reserveRows(second, USER, createRows(2000), 1), Code.RESOURCE_EXHAUSTED);
-        assertRefused(() -> memory.reserveEstimate(LIST_CATALOG, 2000, 1), Code.RESOURCE_EXHAUSTED);
+        assertRefused(() -> memory.reserveRows(rowSize, second, USER, createRows(2000), 1), Code.RESOURCE_EXHAUSTED);
+        assertRefused(() -> memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1), Code.RESOURCE_EXHAUSTED);
+    }
+
+    @Test
+    void largeRowsRaiseTheEstimatesOfOnlyTheirOwnConnectionAndOfNewOnes() {
+        RecentRowSize smallRowSize = new RecentRowSize();
+        smallRowSize.recordRequest(100);
+        memory.reserveRows(rowSize, memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1), USER, createRows(2000), 1);
+
+        assertThat(memory.reserveEstimate(smallRowSize, LIST_CATALOG, 2000, 1).getByteCount())
+                .isEqualTo(2000 * (100 + Float.BYTES));
+        assertRefused(
+                () -> memory.reserveEstimate(new RecentRowSize(), LIST_CATALOG, 2000, 1), Code.RESOURCE_EXHAUSTED);
     }
 
     @Test
@@ -62,9 +77,9 @@ class RowMemoryTest {
 
     @Test
     void requestThatCanNeverFitIsTooLarge() {
-        Reservation reservation = memory.reserveEstimate(LIST_CATALOG, 20_000, 1);
+        Reservation reservation = memory.reserveEstimate(rowSize, LIST_CATALOG, 20_000, 1);
 
-        assertRefused(() -> memory.reserveRows(reservation, USER, createRows(20_000), 1), Code.TOO_LARGE);
+        assertRefused(() -> memory.reserveRows(rowSize, reservation, USER, createRows(20_000), 1), Code.TOO_LARGE);
     }
 
     private static FetchedRows createRows(int rowCount) {

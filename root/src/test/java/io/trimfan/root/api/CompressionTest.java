@@ -65,7 +65,11 @@ class CompressionTest extends AbstractApiTest {
         byte[] body = compressText("gzip", JSON_REQUEST);
 
         assertError(postBody("br", body), 400, "INVALID_ARGUMENT", "'br', expected gzip or deflate");
-        assertError(postBody("gzip", Arrays.copyOf(body, body.length - 4)), 400, "INVALID_ARGUMENT", "not valid gzip");
+        assertError(
+                postBody("gzip", Arrays.copyOf(body, body.length - 4)),
+                400,
+                "INVALID_ARGUMENT",
+                "not valid gzip data: it is truncated");
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.IntConsumer;
@@ -46,6 +47,8 @@ public final class Compression {
         } catch (StackOverflowError _) {
             // GZIPInputStream recurses once per consecutive empty member.
             throw invalidArgument("the request body has too many consecutive empty gzip members");
+        } catch (EOFException _) {
+            throw invalidArgument("the request body is not valid %s data: it is truncated", encoding);
         } catch (IOException e) {
             throw new TrimfanException(
                     Code.INVALID_ARGUMENT, e, "the request body is not valid %s data: %s", encoding, e.getMessage());

@@ -1,15 +1,22 @@
 package io.trimfan.root.api.call;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.AsciiString;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.RecentInlineFeatures;
+import io.trimfan.root.scoring.RecentRowSize;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.ScoringService;
@@ -28,6 +35,7 @@ public final class ScoreHandler {
             ApiError.of(Code.RESOURCE_EXHAUSTED, "the root is overloaded; retry later");
 
     private static final AsciiString SERVER_TIMING = HttpHeaderNames.of("server-timing");
+    private static final AttributeKey<RecentRowSize> ROW_SIZE = AttributeKey.valueOf(ScoreHandler.class, "rowSize");
 
     private final ScoringService service;
     private final BooleanSupplier readiness;
@@ -66,6 +74,7 @@ public final class ScoreHandler {
             ServiceRequestContext context, ApiCodec codec, byte[] body, Permit permit) {
         long bodyNanos = System.nanoTime();
         permit.acceptBody();
+        permit.useRowSize(getConnectionRowSize(context));
         ScoreArguments arguments = codec.decodeScoreRequest(body, resolver);
         ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()));
         inlineFeatures.recordFeatures(arguments.features(), bodyNanos);
@@ -90,6 +99,15 @@ public final class ScoreHandler {
                             return response;
                         },
                         context.eventLoop().withoutContext());
+    }
+
+    private static RecentRowSize getConnectionRowSize(ServiceRequestContext context) {
+        Attribute<RecentRowSize> attribute = requireNonNull(context.log()
+                        .ensureAvailable(RequestLogProperty.SESSION)
+                        .channel())
+                .attr(ROW_SIZE);
+        RecentRowSize created = new RecentRowSize();
+        return requireNonNullElse(attribute.setIfAbsent(created), created);
     }
 
     private void recordOutcome(
