@@ -6,12 +6,24 @@ import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
 
 /** Validates the event times of writes, updates and deletions: milliseconds since the Unix epoch. */
 public final class EventTimes {
     /** A stored event time blocks every older event, so one far in the future would freeze its row. */
     private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+
+    /** ISO 8601 also allows the offsets +0100 and +01, which strftime and PostgreSQL write. */
+    private static final DateTimeFormatter TIME_FORMAT = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .appendPattern("[XXX][X]")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
 
     private EventTimes() {}
 
@@ -34,7 +46,7 @@ public final class EventTimes {
             return checkMillis(
                     millis != null
                             ? millis
-                            : OffsetDateTime.parse(text.replace(' ', 'T'))
+                            : OffsetDateTime.parse(text.replace(' ', 'T'), TIME_FORMAT)
                                     .toInstant()
                                     .toEpochMilli(),
                     name);
