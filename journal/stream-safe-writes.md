@@ -27,3 +27,17 @@ expiry are kept in metadata beside the row, so the row format that roots read is
 `EventOrderPropertyTest` shuffles and repeats events, and compares the result with their application in time order. Writes commute
 with updates, and with deletions. All three together converge only on a second delivery, because an update that overtakes the write
 that creates its group is dropped. Keeping it would mean storing values for an entity that is deleted or unknown.
+
+## How late an expiry is
+
+Two roots polled each of 32 rows with a TTL of 3 s, at a load average near 110 on 32 cores. Times count from the write's call plus the TTL.
+
+| Store | First request without the row, median and maximum | Last use after a load of 20,000 rows | Of 200,000 |
+| --- | --- | --- | --- |
+| SQLite | 0.63, 0.87 s | 0.2 s | 1.1 s |
+| Valkey | 0.61, 0.89 s | 0.4 s | 0.2 s |
+| Replicated, 2 shards | 0.87, 1.13 s | 1.0 s | 3.2 s |
+
+An idle shard appends two entries a second, and each removes 10,000 entities, so a million rows that were loaded in 20 s were used for
+up to 35 and 30 s too long. Appending every 100 ms while there is a backlog gave 27, 18 and 7 s, and was dropped: it still missed 2 s,
+and it gives the thread that applies writes no idle time.
