@@ -39,3 +39,18 @@ Three faults, each on a real root with a heap of 1.5 GiB:
   in the same way with a few more connections. So the largest holder that waits for its client gives way to a smaller one.
 - **Permits.** A request used to hold its permit from its headers on. It is now checked then, and counted after its upload.
 - **Compression.** Decompressed bytes count against the body budget chunk by chunk, so a small body cannot expand past it.
+
+## Large rows beside small ones
+
+One client asks 16 times a second for 900 rows of 64 KiB. Another asks 50 times a second for 900 small rows, with a deadline of
+120 ms. The machine's load average was 50 to 100 on 32 cores.
+
+| Change, each added to the last | Small requests that were complete | The others |
+| --- | --- | --- |
+| One estimate of the row size for the whole root | 43% | Mostly 429: each reserved 145 MB. |
+| An estimate per connection | 71, 71, 67% | No 429. They waited up to 200 ms for a lane that built a payload of 59 MB, or found its connection's queue full. |
+| Requests that are expected to be large take the last half of the lanes | 92% | Half came in the first second, before a connection had an estimate. |
+| A lane takes no new request once its fetch has returned large rows | 96, 97, 97% | Late, in several stages. |
+
+A connection's first request still uses the root's last row size. With no estimate, a client that connects for every request could
+make the root fetch without a bound.

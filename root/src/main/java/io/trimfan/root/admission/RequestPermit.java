@@ -80,6 +80,11 @@ public final class RequestPermit implements Permit {
         rowSize = connectionRowSize;
     }
 
+    /** Whether the request's rows exceed the buffers of a lane, judging by its connection's recent ones. */
+    public synchronized boolean hasLargeRows(ScoreQuery query, Catalog catalog) {
+        return rowMemory.estimateRowBytes(rowSize, catalog, query.candidateIds().length) > RowMemory.LANE_BUFFER_BYTES;
+    }
+
     /** Takes the share of a decoded request, or throws {@link Code#RESOURCE_EXHAUSTED}. */
     public synchronized void start(ScoreQuery query, int partitionCount, Catalog catalog) {
         int candidateCount = query.candidateIds().length;

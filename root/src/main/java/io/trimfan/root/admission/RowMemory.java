@@ -15,7 +15,7 @@ import io.trimfan.root.scoring.RecentRowSize;
  */
 final class RowMemory {
     /** A lane reuses buffers of this size. The columns and payload of further rows each take as much as the rows. */
-    private static final long LANE_BUFFER_BYTES = 16 << 20;
+    static final long LANE_BUFFER_BYTES = 16 << 20;
 
     private record CatalogRowSize(Catalog catalog, long byteCount) {}
 
@@ -30,9 +30,13 @@ final class RowMemory {
         this.budget = budget;
     }
 
+    long estimateRowBytes(RecentRowSize rowSize, Catalog catalog, int candidateCount) {
+        return candidateCount * Math.max(rowSize.getBytesOrDefault(lastRowBytes), getFixedRowBytes(catalog));
+    }
+
     /** Reserves what a request is likely to need. An estimate alone refuses no request on an idle root. */
     Reservation reserveEstimate(RecentRowSize rowSize, Catalog catalog, int candidateCount, int partitionCount) {
-        long rowBytes = candidateCount * Math.max(rowSize.getBytesOrDefault(lastRowBytes), getFixedRowBytes(catalog));
+        long rowBytes = estimateRowBytes(rowSize, catalog, candidateCount);
         Reservation reservation = budget.openReservation();
         resizeReservation(
                 reservation, Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, partitionCount)));

@@ -74,6 +74,7 @@ final class FanOut implements PartitionCall.Listener {
     /** Selects each partition's leaf, and returns what sends the frames. Failures go to the listener. */
     Runnable planSends(List<PartitionTarget> targets) {
         startNanos = getNanoTime();
+        lastSendNanos = startNanos;
         pendingCount = targets.size();
         for (PartitionTarget target : targets) {
             calls.add(

@@ -47,6 +47,11 @@ final class LaneLoad {
         busyUntilNanos = nowNanos + Math.max(MIN_WORK_NANOS, WORK_FACTOR * meanSendNanos);
     }
 
+    /** Sends new requests to other lanes until {@code endNanos}, or until this one is idle. */
+    synchronized void markBusy(long endNanos) {
+        busyUntilNanos = endNanos;
+    }
+
     synchronized void removeRequest() {
         requestCount--;
     }

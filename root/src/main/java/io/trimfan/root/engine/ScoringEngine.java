@@ -118,8 +118,9 @@ public final class ScoringEngine implements ScoringService {
 
     @Override
     public CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit) {
-        Lane lane = assignLane();
-        ScoringRequest request = new ScoringRequest(context, lane, query, (RequestPermit) permit);
+        RequestPermit requestPermit = (RequestPermit) permit;
+        Lane lane = assignLane(requestPermit.hasLargeRows(query, getCatalog()) ? listLastLanes() : lanes);
+        ScoringRequest request = new ScoringRequest(context, lane, query, requestPermit);
         request.submit();
         return request.getResult().whenComplete((_, failure) -> {
             if (failure instanceof TrimfanException error && error.getCode() == Code.RESOURCE_EXHAUSTED) {
@@ -129,7 +130,12 @@ public final class ScoringEngine implements ScoringService {
         });
     }
 
-    private Lane assignLane() {
+    /** Returns the lanes that fill last. A large request occupies its lane and the lane's connections for a long time. */
+    private List<Lane> listLastLanes() {
+        return lanes.subList(lanes.size() / 2, lanes.size());
+    }
+
+    private static Lane assignLane(List<Lane> lanes) {
         long nowNanos = lanes.getFirst().scheduler().getNanoTime();
         // A lost packet stalls one lane's connection to a leaf, and not those of the others.
         int minStalledCount = Integer.MAX_VALUE;

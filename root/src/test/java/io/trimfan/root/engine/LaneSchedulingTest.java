@@ -38,6 +38,18 @@ class LaneSchedulingTest {
     }
 
     @Test
+    void laneWithALargeRequestTakesNoOtherUntilItEnds() {
+        LaneLoad load = new LaneLoad(0);
+        load.addRequest(0);
+        load.markBusy(MILLISECONDS.toNanos(3000));
+        assertThat(load.tryAddRequest(MILLISECONDS.toNanos(100))).isFalse();
+
+        load.removeRequest();
+        assertThat(load.tryAddRequest(MILLISECONDS.toNanos(200))).isTrue();
+        assertThat(load.tryAddRequest(MILLISECONDS.toNanos(210))).isTrue();
+    }
+
+    @Test
     void fanOutsStartAtOnceWithoutAnInterval() {
         FanOutBatcher batcher = createBatcher(0);
         batcher.addMember(createMember("a"));

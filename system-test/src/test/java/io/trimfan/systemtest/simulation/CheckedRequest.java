@@ -19,6 +19,7 @@ import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.root.scoring.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -108,6 +109,9 @@ final class CheckedRequest {
                 result.results().stream().map(PartitionResult::partition),
                 result.missingPartitions().stream().map(MissingPartition::partition));
         assertThat(coveredPartitions).containsExactlyInAnyOrderElementsOf(expectedPartitions);
+        Timeline timeline = result.timeline();
+        assertThat(timeline.lastSendNanos() - timeline.fanOutNanos())
+                .isBetween(0L, timeline.endNanos() - timeline.fanOutNanos());
         for (PartitionResult partition : result.results()) {
             assertThat(partition.leafId()).startsWith(partition.partition() + "-");
             assertThat(partition.model())
