@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.trimfan</groupId>
       <artifactId>trimfan-api</artifactId>
       <version>${project.version}</version>

@@ -4,6 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.node.NodeOptions;
 import io.trimfan.root.engine.RowReuse;
+import io.trimfan.root.featurelog.FeatureLogOptions;
 import io.trimfan.transport.netty.CongestionControl;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param featureStore the store's URI
  * @param congestionControl the TCP algorithm of the connections to leaves and from clients
  * @param otlpEndpoint where spans are sent, or null for no tracing
+ * @param featureLog null for no log
  */
 public record RootOptions(
         NodeOptions node,
@@ -22,7 +24,8 @@ public record RootOptions(
         boolean trimming,
         RowReuse rowReuse,
         CongestionControl congestionControl,
-        @Nullable URI otlpEndpoint) {
+        @Nullable URI otlpEndpoint,
+        @Nullable FeatureLogOptions featureLog) {
     public RootOptions {
         long heapMegabytes = Runtime.getRuntime().maxMemory() >> 20;
         if (cacheMegabytes < 0 || cacheMegabytes > heapMegabytes * 3 / 4) {

@@ -13,6 +13,8 @@ import io.trimfan.root.api.ApiServer;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.LaneRuntime;
 import io.trimfan.root.engine.ScoringEngine;
+import io.trimfan.root.featurelog.FeatureLog;
+import io.trimfan.root.featurelog.FeatureLogOptions;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.root.warmup.RootWarmUp;
@@ -48,6 +50,7 @@ public final class RootServer implements AutoCloseable {
     private final EngineSettings settings;
     private final ScoringEngine engine;
     private final @Nullable TraceExporter traces;
+    private final @Nullable FeatureLog featureLog;
     private volatile @Nullable ApiServer apiServer;
 
     public RootServer(RootOptions options) {
@@ -58,6 +61,8 @@ public final class RootServer implements AutoCloseable {
                 ? null
                 : TraceExporter.createOtlp(
                         otlpEndpoint, System.getenv().getOrDefault("OTEL_EXPORTER_OTLP_HEADERS", ""), node.id());
+        FeatureLogOptions logOptions = options.featureLog();
+        featureLog = logOptions == null ? null : new FeatureLog(logOptions, node.id(), meterRegistry);
         TlsFiles tls = node.credentials().getTls();
         SslContext sslContext = tls == null ? null : tls.createClientContext();
         store = FeatureStore.open(options.featureStore(), node.credentials());
@@ -109,7 +114,14 @@ public final class RootServer implements AutoCloseable {
         // Promotes the long-lived objects now, instead of in a long first pause under traffic.
         System.gc();
         ApiServer server = ApiServer.start(
-                node.bindAddress(), congestionControl, node.credentials(), engine, store, meterRegistry, traces);
+                node.bindAddress(),
+                congestionControl,
+                node.credentials(),
+                engine,
+                store,
+                meterRegistry,
+                traces,
+                featureLog);
         apiServer = server;
         HostAndPort address = node.resolveAdvertisedAddress(server.getPort());
         registry.registerRoot(new RootRecord(node.id(), address.toString()));
@@ -127,6 +139,9 @@ public final class RootServer implements AutoCloseable {
         lanes.close();
         senders.close();
         store.close();
+        if (featureLog != null) {
+            featureLog.close();
+        }
         if (traces != null) {
             traces.close();
         }

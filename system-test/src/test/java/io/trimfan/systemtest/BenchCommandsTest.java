@@ -7,6 +7,7 @@ import io.trimfan.core.Json;
 import io.trimfan.launcher.ClusterSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ class BenchCommandsTest {
     void runChecksEveryResponseAndLeavesNoProcess() throws IOException {
         List<ProcessHandle> childrenBefore = ProcessHandle.current().children().toList();
         Path reportFile = directory.resolve("report.json");
+        Instant startTime = Instant.now();
 
         Cli.runCommand(
                         "bench",
@@ -39,6 +41,7 @@ class BenchCommandsTest {
         JsonNode report = Json.MAPPER.readTree(reportFile.toFile());
         assertWholeWorkloadRan(report);
         assertThat(report.get("feature_store").asText()).isEqualTo("SQLite");
+        assertThat(Instant.parse(report.at("/setup/start_time").asText())).isBetween(startTime, Instant.now());
         assertThat(directory.resolve("report.html")).content().contains("rollback model-1 version 2 to 1");
         assertThat(ProcessHandle.current().children()).isSubsetOf(childrenBefore);
     }

@@ -4,7 +4,6 @@ import static io.trimfan.bench.report.ReportSummary.formatText;
 import static io.trimfan.bench.report.SvgChart.escapeText;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.trimfan.bench.monitor.Measurements.ResourceSample;
@@ -23,8 +22,11 @@ public final class HtmlReport {
             th { text-align: left; vertical-align: top; padding-right: 1.5em; white-space: nowrap }
             figure { margin: 1.5em 0 }
             figcaption span { margin-left: 1.2em; border-bottom: 3px solid }
-            svg text { font-size: 11px; fill: gray }
-            polyline { fill: none; stroke-width: 1.5; stroke-linejoin: round }
+            svg text { font-size: 11px; fill: currentColor }
+            polyline { fill: none; stroke-width: 1.5; stroke-linejoin: round; stroke-linecap: round }
+            .dot { stroke-width: 6 }
+            .limit { stroke: currentColor; stroke-dasharray: 6 4 }
+            .events rect { fill: #8886 }
             .grid { stroke: #8884 }
             .event rect { fill: #8882 }
             .event path { stroke: gray; stroke-dasharray: 2 3 }
@@ -38,9 +40,6 @@ public final class HtmlReport {
         Map<String, String> stages = Maps.transformValues(
                 report.rootStagesMs(),
                 stage -> formatText("mean %.2f ms, p50 %.2f ms, p99 %.2f ms", stage.mean(), stage.p50(), stage.p99()));
-        List<String> events = Lists.transform(
-                report.events(),
-                event -> formatText("%.1f to %.1f s: %s", event.startSecond(), event.endSecond(), event.description()));
         return String.join(
                 "\n",
                 "<!doctype html><html lang='en'><meta charset='utf-8'>",
@@ -49,8 +48,9 @@ public final class HtmlReport {
                 formatText("<h1>%s: <span class='%s'>%s</span></h1>", name, verdict, verdict),
                 "<ul class='FAILED'>" + renderItems(report.violations()) + "</ul>",
                 renderTable(ReportSummary.describeFigures(report)),
+                renderCharts(report, List.of(createLatencyChart(report))),
+                EventChart.renderFigure(getDurationSeconds(report), report.events()),
                 renderCharts(report, createTrafficCharts(report.timeline())),
-                "<h2>Events</h2><ol>" + renderItems(events) + "</ol>",
                 "<h2>Stages in the roots</h2>" + renderTable(stages),
                 "<h2>Resources, summed by role</h2>",
                 renderCharts(
@@ -61,29 +61,40 @@ public final class HtmlReport {
                                 createResourceChart("File descriptors", report, ResourceSample::fileDescriptorCount))));
     }
 
+    private static SvgChart createLatencyChart(Report report) {
+        return new SvgChart("Latency, ms; no line where no call was answered")
+                .setLimit("deadline", report.setup().deadlineMs())
+                .addSeries(
+                        "p50",
+                        report.timeline(),
+                        HtmlReport::getMidpoint,
+                        second -> second.timedCount() == 0 ? Double.NaN : second.p50Ms())
+                .addSeries(
+                        "p99",
+                        report.timeline(),
+                        HtmlReport::getMidpoint,
+                        second -> second.timedCount() == 0 ? Double.NaN : second.p99Ms());
+    }
+
     private static List<SvgChart> createTrafficCharts(List<Second> timeline) {
-        ToDoubleFunction<Second> midpoint = second -> second.second() + 0.5;
         return List.of(
-                new SvgChart("Latency, ms")
-                        .addSeries("p50", timeline, midpoint, Second::p50Ms)
-                        .addSeries("p99", timeline, midpoint, Second::p99Ms),
                 new SvgChart("Requests per second")
-                        .addSeries("sent", timeline, midpoint, Second::requestCount)
-                        .addSeries("refused", timeline, midpoint, Second::refusedCount)
-                        .addSeries("complete", timeline, midpoint, Second::completeCount),
+                        .addSeries("sent", timeline, HtmlReport::getMidpoint, Second::requestCount)
+                        .addSeries("refused", timeline, HtmlReport::getMidpoint, Second::refusedCount)
+                        .addSeries("complete", timeline, HtmlReport::getMidpoint, Second::completeCount),
                 new SvgChart("Incomplete requests per second")
                         .addSeries(
                                 "partial, late or failed",
                                 timeline,
-                                midpoint,
+                                HtmlReport::getMidpoint,
                                 second -> second.requestCount() - second.completeCount() - second.refusedCount()),
                 new SvgChart("Bytes to leaves, MB per second")
                         .addSeries(
                                 "required by the partitions that answered",
                                 timeline,
-                                midpoint,
+                                HtmlReport::getMidpoint,
                                 second -> second.requiredBytes() / 1e6)
-                        .addSeries("sent", timeline, midpoint, second -> second.sentBytes() / 1e6));
+                        .addSeries("sent", timeline, HtmlReport::getMidpoint, second -> second.sentBytes() / 1e6));
     }
 
     private static SvgChart createResourceChart(String title, Report report, ToDoubleFunction<ResourceSample> value) {
@@ -94,10 +105,17 @@ public final class HtmlReport {
     }
 
     private static String renderCharts(Report report, List<SvgChart> charts) {
-        int durationSeconds = Math.max(1, report.timeline().size());
         return charts.stream()
-                .map(chart -> chart.renderFigure(durationSeconds, report.events()))
+                .map(chart -> chart.renderFigure(getDurationSeconds(report), report.events()))
                 .collect(joining());
+    }
+
+    private static double getMidpoint(Second second) {
+        return second.second() + 0.5;
+    }
+
+    private static int getDurationSeconds(Report report) {
+        return Math.max(1, report.timeline().size());
     }
 
     private static String renderItems(List<String> items) {

@@ -10,4 +10,5 @@ import java.util.List;
  * @param featureStore the kind of store, for the reader of the report
  * @param errors the events that could not be carried out, which fail the run
  */
-public record Observation(Trial trial, String featureStore, Measurements measurements, List<String> errors) {}
+public record Observation(
+        Trial trial, String featureStore, int rootCount, Measurements measurements, List<String> errors) {}

@@ -2,6 +2,7 @@ package io.trimfan.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.trimfan.bench.monitor.Measurements.ResourceSample;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record Report(
         String workload,
         String featureStore,
+        Setup setup,
         boolean passed,
         List<String> violations,
         long requestCount,
@@ -55,6 +57,9 @@ public record Report(
         List<Second> timeline,
         List<ResourceSample> resources) {
 
+    /** When and on what the benchmark ran. {@code startTime} is the end of the warm-up. */
+    public record Setup(Instant startTime, int deadlineMs, int rootCount, int partitionCount, int leafCount) {}
+
     /** Exact nearest-rank percentiles, which are 0 if there are no values. */
     public record Latency(double p50, double p99, double p999, double max) {
         public static Latency of(DoubleStream values) {
@@ -90,12 +95,17 @@ public record Report(
     /** An event as it happened, in seconds after the warm-up. */
     public record Marker(double startSecond, double endSecond, String description) {}
 
-    /** The requests scheduled in one second. */
+    /**
+     * The requests scheduled in one second.
+     *
+     * @param timedCount those that the percentiles cover; without any, the percentiles are 0 and mean nothing
+     */
     public record Second(
             int second,
             long requestCount,
             long completeCount,
             long refusedCount,
+            long timedCount,
             double p50Ms,
             double p99Ms,
             long requiredBytes,

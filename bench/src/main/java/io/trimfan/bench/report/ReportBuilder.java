@@ -14,9 +14,11 @@ import io.trimfan.bench.history.RolloutStep;
 import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.monitor.ClusterMonitor;
 import io.trimfan.bench.monitor.Measurements;
+import io.trimfan.bench.monitor.Measurements.LeafInterval;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Traffic;
 import io.trimfan.launcher.NodeRole;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -66,6 +68,15 @@ public final class ReportBuilder {
         return new Report(
                 trial.workload().name(),
                 observation.featureStore(),
+                new Report.Setup(
+                        Instant.ofEpochSecond((long) trial.origin()),
+                        trial.workload().traffic().deadlineMillis(),
+                        observation.rootCount(),
+                        trial.workload().partitionCount(),
+                        (int) measurements.leafIntervals().stream()
+                                .map(LeafInterval::leafId)
+                                .distinct()
+                                .count()),
                 violations.isEmpty(),
                 violations,
                 outcomes.size(),
@@ -211,6 +222,7 @@ public final class ReportBuilder {
                     scheduled.size(),
                     countOutcomes(scheduled, Kind.COMPLETE),
                     countOutcomes(scheduled, Kind.REFUSED),
+                    scheduled.stream().filter(ReportBuilder::isTimed).count(),
                     latency.p50(),
                     latency.p99(),
                     scheduled.stream().mapToLong(Outcome::requiredBytes).sum(),
@@ -274,10 +286,13 @@ public final class ReportBuilder {
     }
 
     // Refusals and connection failures are quick, and would improve the percentiles.
+    private static boolean isTimed(Outcome outcome) {
+        return outcome.kind() != Kind.REFUSED && outcome.kind() != Kind.FAILED;
+    }
+
     private static Report.Latency computeLatency(List<Outcome> outcomes) {
-        return Report.Latency.of(outcomes.stream()
-                .filter(outcome -> outcome.kind() != Kind.REFUSED && outcome.kind() != Kind.FAILED)
-                .mapToDouble(Outcome::latencyMillis));
+        return Report.Latency.of(
+                outcomes.stream().filter(ReportBuilder::isTimed).mapToDouble(Outcome::latencyMillis));
     }
 
     private static double computeCompleteFraction(List<Outcome> outcomes) {

@@ -27,6 +27,14 @@ public final class ReportSummary {
     static Map<String, String> describeFigures(Report report) {
         Map<String, String> lines = new LinkedHashMap<>();
         lines.put("workload", formatText("%s, on %s", report.workload(), report.featureStore()));
+        Report.Setup setup = report.setup();
+        lines.put("started", setup.startTime().toString());
+        lines.put(
+                "topology",
+                formatText(
+                        "roots %d, partitions %d, leaves %d",
+                        setup.rootCount(), setup.partitionCount(), setup.leafCount()));
+        lines.put("deadline", setup.deadlineMs() + " ms");
         String floor = report.floorCompleteFraction() == report.completeFraction()
                 ? ""
                 : formatText(" (%.3f%% outside overload and outages)", report.floorCompleteFraction() * 100);

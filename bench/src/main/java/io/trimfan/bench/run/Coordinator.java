@@ -149,7 +149,11 @@ public final class Coordinator implements AutoCloseable {
         }
         Workload actual = workload.withSchedule(workload.traffic().truncate(seconds), workload.events());
         return new Observation(
-                new Trial(actual, origin, getHistory(), faults, outages), describeStore(), measurements, errors);
+                new Trial(actual, origin, getHistory(), faults, outages),
+                describeStore(),
+                cluster.roots().size(),
+                measurements,
+                errors);
     }
 
     private ClusterMonitor createMonitor(long driverPid) {

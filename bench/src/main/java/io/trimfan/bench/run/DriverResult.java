@@ -41,6 +41,7 @@ public record DriverResult(
                 : new Observation(
                         trial.withoutWrites(),
                         observation.featureStore(),
+                        observation.rootCount(),
                         observation.measurements(),
                         observation.errors());
         return new DriverResult(FORMAT_VERSION, trial.origin(), plan.driverIndex(), plan.driverCount(), tally, compact);

@@ -60,6 +60,6 @@ public final class TrialFixture {
         Trial trial = new Trial(workload, 0, new History(List.of(), List.of(), steps, 1), faults, outages);
         Measurements measurements = new Measurements(
                 0, counters, Map.of(), leafIntervals, Set.of(), sentBytesBySecond, responseCountBySecond, List.of());
-        return ReportBuilder.buildReport(new Observation(trial, "SQLite", measurements, List.of()), tally, true);
+        return ReportBuilder.buildReport(new Observation(trial, "SQLite", 1, measurements, List.of()), tally, true);
     }
 }

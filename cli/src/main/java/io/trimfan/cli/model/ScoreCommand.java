@@ -28,7 +28,8 @@ final class ScoreCommand implements Callable<Integer> {
             names = "--input",
             required = true,
             paramLabel = "ROWS",
-            description = "JSON Lines with one candidate per line, including its user, context and pair features.")
+            description =
+                    "JSON Lines with one candidate per line, with features of all scopes, or a file of a feature log.")
     private Path rowsFile;
 
     @Option(names = "--raw", description = "Omit the link function.")

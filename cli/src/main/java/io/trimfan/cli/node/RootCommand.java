@@ -53,6 +53,9 @@ public final class RootCommand implements Callable<Integer> {
             description = "Export OpenTelemetry spans to URL, such as http://HOST:4318/v1/traces. Default: none.")
     private @Nullable URI otlpEndpoint;
 
+    @Mixin
+    private FeatureLogFlags featureLogFlags;
+
     @Override
     public Integer call() throws InterruptedException {
         RootServer server = new RootServer(new RootOptions(
@@ -64,7 +67,8 @@ public final class RootCommand implements Callable<Integer> {
                 congestionControl.equals("system")
                         ? CongestionControl.SYSTEM
                         : new CongestionControl(congestionControl),
-                otlpEndpoint));
+                otlpEndpoint,
+                featureLogFlags.toOptions()));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.start();
         Thread.currentThread().join();

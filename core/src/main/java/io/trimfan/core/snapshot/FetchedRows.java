@@ -97,6 +97,20 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
         return new FetchedRows(ids, merged, failedIndexes);
     }
 
+    /** Returns a copy whose rows share no memory with these. */
+    public FetchedRows copyRows() {
+        @Nullable Row[] copies = rows.clone();
+        for (int index = 0; index < copies.length; index++) {
+            Row row = copies[index];
+            if (row != null && row.hasValues()) {
+                byte[] bytes = new byte[row.getByteSize()];
+                row.copyTo(bytes, 0);
+                copies[index] = row.viewSameShape(row.getRevision(), bytes, 0, bytes.length);
+            }
+        }
+        return new FetchedRows(ids, copies, failedIndexes);
+    }
+
     long estimateByteSize() {
         int sampleCount = Math.min(rows.length, SAMPLE_ROW_COUNT);
         long sampleSize = 0;

@@ -101,6 +101,7 @@ public final class ClientApiBenchmark {
                         service,
                         unusedStore,
                         Metrics.createRegistry(),
+                        null,
                         null)
                 .getPort();
     }

@@ -16,7 +16,9 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.core.value.ValueJson;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -24,9 +26,10 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
 
 /**
- * Reads model inputs from JSON Lines: one object per candidate, with features of any scope and an optional {@code id}.
+ * Reads model inputs from JSON Lines, which may be gzipped: one object per candidate, with features of any scope and an optional {@code id}.
  * An omitted nullable feature is null, unless the row lists it under {@code _absent}, as a root's debug output does.
  */
 public final class InputRows {
@@ -40,7 +43,7 @@ public final class InputRows {
     public static void forEachRow(
             Path file, Catalog catalog, Signature signature, Consumer<Map<String, FeatureValue>> consumer)
             throws IOException {
-        try (JsonParser parser = READER.createParser(Files.newInputStream(file))) {
+        try (JsonParser parser = READER.createParser(openInput(file))) {
             try {
                 while (parser.nextToken() != null) {
                     consumer.accept(readRow(parser, catalog, signature));
@@ -52,6 +55,19 @@ public final class InputRows {
                         : e.getMessage();
                 throw invalidArgument("%s:%d:%d: %s", file, location.getLineNr(), location.getColumnNr(), cause);
             }
+        }
+    }
+
+    private static InputStream openInput(Path file) throws IOException {
+        InputStream input = new BufferedInputStream(Files.newInputStream(file));
+        try {
+            input.mark(2);
+            boolean isGzip = (input.read() | (input.read() << 8)) == GZIPInputStream.GZIP_MAGIC;
+            input.reset();
+            return isGzip ? new GZIPInputStream(input) : input;
+        } catch (IOException e) {
+            input.close();
+            throw e;
         }
     }
 

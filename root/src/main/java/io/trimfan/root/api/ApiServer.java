@@ -20,7 +20,9 @@ import io.trimfan.root.api.http.Authorizer;
 import io.trimfan.root.api.http.ClientPort;
 import io.trimfan.root.api.http.UnaryEndpoint;
 import io.trimfan.root.api.json.JsonCodec;
+import io.trimfan.root.featurelog.FeatureLog;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.status.TrafficWindow;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.transport.netty.CongestionControl;
@@ -48,10 +50,12 @@ public final class ApiServer implements AutoCloseable {
             ScoringService service,
             FeatureStore store,
             PrometheusMeterRegistry registry,
-            @Nullable TraceExporter traces) {
+            @Nullable TraceExporter traces,
+            @Nullable FeatureLog featureLog) {
         credentials.checkBindAddress(address.getHost());
         Authorizer authorizer = new Authorizer(credentials);
-        ScoreHandler scoreHandler = new ScoreHandler(service, service::isReady, registry, traces);
+        TrafficWindow traffic = new TrafficWindow(System::nanoTime);
+        ScoreHandler scoreHandler = new ScoreHandler(service, service::isReady, registry, traffic, traces, featureLog);
         FeatureWriteHandler writeHandler = new FeatureWriteHandler(service, store);
         List<ApiMethod> methods = List.of(
                 createScoreMethod(scoreHandler),
@@ -77,10 +81,11 @@ public final class ApiServer implements AutoCloseable {
                 () -> !draining.get() && service.isReady(),
                 authorizer,
                 registry,
+                traffic,
                 scoreHandler.getInlineFeatures());
         ClientPort port = new ClientPort(address, credentials.getTls(), (builder, eventLoops) -> {
             builder.childChannelPipelineCustomizer(pipeline -> congestionControl.applyTo(pipeline.channel()));
-            addMethodRoutes(builder, methods, authorizer, registry);
+            addMethodRoutes(builder, methods, authorizer, registry, traffic);
             operatorRoutes.addHttpRoutes(builder);
             operatorRoutes.addGrpcRoutes(builder, eventLoops);
         });
@@ -92,14 +97,18 @@ public final class ApiServer implements AutoCloseable {
     }
 
     static void addMethodRoutes(
-            ServerBuilder builder, List<ApiMethod> methods, Authorizer authorizer, MeterRegistry registry) {
+            ServerBuilder builder,
+            List<ApiMethod> methods,
+            Authorizer authorizer,
+            MeterRegistry registry,
+            TrafficWindow traffic) {
         Map<Role, MemoryBudget> byteBudgets = new EnumMap<>(Role.class);
         for (ApiMethod method : methods) {
             MemoryBudget byteBudget = byteBudgets.computeIfAbsent(method.role(), _ -> RootMemory.createBodyBudget());
             for (ApiCodec codec : List.of(GrpcCodec.INSTANCE, JsonCodec.INSTANCE)) {
                 builder.route()
                         .post(codec.getPath(method))
-                        .build(new UnaryEndpoint(method, codec, authorizer, byteBudget, registry));
+                        .build(new UnaryEndpoint(method, codec, authorizer, byteBudget, registry, traffic));
             }
         }
     }

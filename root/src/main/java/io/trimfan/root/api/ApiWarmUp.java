@@ -29,6 +29,7 @@ import io.trimfan.root.api.http.Authorizer;
 import io.trimfan.root.api.http.ClientPort;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.status.TrafficWindow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,12 +85,14 @@ public final class ApiWarmUp {
         Credentials credentials = Credentials.generate(null);
         MeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         AtomicBoolean accepting = new AtomicBoolean();
-        ApiMethod method = ApiServer.createScoreMethod(new ScoreHandler(service, accepting::get, registry, null));
+        TrafficWindow traffic = new TrafficWindow(System::nanoTime);
+        ApiMethod method =
+                ApiServer.createScoreMethod(new ScoreHandler(service, accepting::get, registry, traffic, null, null));
         try (ClientPort port = new ClientPort(
                 HostAndPort.fromParts("127.0.0.1", 0),
                 null,
-                (builder, _) ->
-                        ApiServer.addMethodRoutes(builder, List.of(method), new Authorizer(credentials), registry))) {
+                (builder, _) -> ApiServer.addMethodRoutes(
+                        builder, List.of(method), new Authorizer(credentials), registry, traffic))) {
             ClientFactory factory = ClientFactory.builder()
                     .workerGroup(1)
                     .connectTimeout(CALL_TIMEOUT)

@@ -28,6 +28,9 @@ import io.trimfan.root.api.http.UnsentResponses;
 import io.trimfan.root.api.json.JsonCodec;
 import io.trimfan.root.scoring.RecentInlineFeatures;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.status.Overview;
+import io.trimfan.root.status.TrafficWindow;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -39,6 +42,7 @@ record OperatorRoutes(
         BooleanSupplier readiness,
         Authorizer authorizer,
         PrometheusMeterRegistry registry,
+        TrafficWindow traffic,
         RecentInlineFeatures inlineFeatures) {
     private static final long HEALTH_POLL_MILLIS = 50;
     private static final String CONTENT_SECURITY_POLICY =
@@ -56,10 +60,13 @@ record OperatorRoutes(
                 .build((context, _) -> renderResponse(
                         context, MediaType.parse(Metrics.CONTENT_TYPE), () -> HttpData.ofUtf8(registry.scrape())));
         addJsonRoute(builder, "/v1/status", service::getStatus);
+        addJsonRoute(builder, "/v1/overview", () -> Overview.of(service.getStatus(), traffic.summarizeTraffic()));
         addJsonRoute(builder, "/v1/inline-features", () -> inlineFeatures.listNames(System.nanoTime()));
         addPageAsset(builder, "/", "status.html", MediaType.HTML_UTF_8);
         addPageAsset(builder, "/status.css", "status.css", MediaType.CSS_UTF_8);
-        addPageAsset(builder, "/status.js", "status.js", MediaType.TEXT_JAVASCRIPT_UTF_8);
+        for (String script : List.of("status.js", "elements.js", "tiles.js", "models.js")) {
+            addPageAsset(builder, "/" + script, script, MediaType.TEXT_JAVASCRIPT_UTF_8);
+        }
     }
 
     private void addJsonRoute(ServerBuilder builder, String path, Supplier<Object> document) {

@@ -225,7 +225,7 @@ final class FanOut implements PartitionCall.Listener {
         finished = true;
         calls.forEach(PartitionCall::abandonAttempts);
         payloads.releasePayloads();
-        callContext.frames().recordTotals(startNanos, calls.size());
+        callContext.frames().recordTotals(startNanos);
         if (timer != null) {
             timer.cancel();
         }

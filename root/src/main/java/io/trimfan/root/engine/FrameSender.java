@@ -23,6 +23,8 @@ final class FrameSender {
     private long buildNanos;
     private long sentBytes;
     private long requiredBytes;
+    private int routedPartitionCount;
+    private long routedHeaderBytes;
 
     FrameSender(RootMetrics metrics, Scheduler scheduler, FanOutInput input, PayloadFactory payloads) {
         this.metrics = metrics;
@@ -64,16 +66,24 @@ final class FrameSender {
         length += connection.sendRequest(request, body.signature(), body.sentRows(), listener);
         sentBytes += length;
         requiredBytes += frameRequiredBytes;
+        if (firstRouting) {
+            routedPartitionCount++;
+            routedHeaderBytes += length - body.payload().getSize();
+        }
         metrics.getVersionMetrics(target.model(), target.version()).recordFrame(length, frameRequiredBytes);
         return new SentFrame(body.content(), body.payload().getSize(), sentNanos);
     }
 
     /** Records the totals of a fan-out that began at {@code startNanos}. */
-    void recordTotals(long startNanos, int partitionCount) {
+    void recordTotals(long startNanos) {
         if (sentBytes > 0) {
             metrics.recordStage(Stage.FIRST_SEND, firstSendNanos - startNanos);
         }
         metrics.recordStage(Stage.PROJECTION, buildNanos);
-        metrics.recordBytes(sentBytes, requiredBytes, payloads.getSnapshot().estimateStoredBytes() * partitionCount);
+        // Trimming saves nothing on a partition that got no frame.
+        metrics.recordBytes(
+                sentBytes,
+                requiredBytes,
+                payloads.getSnapshot().estimateStoredBytes() * routedPartitionCount + routedHeaderBytes);
     }
 }

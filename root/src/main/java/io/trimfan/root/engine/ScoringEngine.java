@@ -198,7 +198,7 @@ public final class ScoringEngine implements ScoringService {
                 context.metrics().getVersionStatuses());
     }
 
-    /** Returns each replica's best status on any lane. */
+    /** Merges each replica's statuses on all lanes. */
     private List<ReplicaStatus> getReplicaStatuses(String partition) {
         Map<String, ReplicaStatus> statusByLeaf = new TreeMap<>();
         for (Lane lane : lanes) {

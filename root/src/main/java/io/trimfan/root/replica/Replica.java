@@ -24,6 +24,7 @@ final class Replica {
     static final long MAX_SLOW_NANOS = SECONDS.toNanos(2);
 
     private static final long MAX_OBSERVATION_NANOS = MILLISECONDS.toNanos(100);
+    private static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(1000);
 
     private static final Logger logger = LoggerFactory.getLogger(Replica.class);
 
@@ -110,8 +111,16 @@ final class Replica {
         }
         status = createStatus(
                 endpoint,
-                required ? getHealth() : Health.STANDBY,
+                required ? getReportedHealth(nowNanos) : Health.STANDBY,
                 connection == null ? null : connection.getAnnouncement());
+    }
+
+    /** Routing needs no such state, because it ejects a silent leaf at once. */
+    private Health getReportedHealth(long nowNanos) {
+        boolean isUnresponsive = connection != null
+                && getHealth() != Health.DISCONNECTED
+                && connection.getDetector().getSilenceNanos(nowNanos) > UNRESPONSIVE_NANOS;
+        return isUnresponsive ? Health.UNRESPONSIVE : getHealth();
     }
 
     private void handleClose(@Nullable Throwable cause) {

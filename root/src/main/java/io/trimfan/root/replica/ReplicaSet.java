@@ -190,7 +190,7 @@ public final class ReplicaSet {
             case EJECTED ->
                 requireNonNull(replica.getConnection()).getDetector().getSilenceNanos(nowNanos)
                         < MAX_USABLE_LATENCY_NANOS;
-            case NOT_SERVING, DISCONNECTED, STANDBY -> replica.isConnecting();
+            case UNRESPONSIVE, NOT_SERVING, DISCONNECTED, STANDBY -> replica.isConnecting();
         };
     }
 }

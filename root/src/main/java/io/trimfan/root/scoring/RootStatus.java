@@ -23,7 +23,7 @@ public record RootStatus(
     /**
      * The root's requests, and the bytes that it sent to leaves for them.
      *
-     * @param untrimmedBytes an estimate of what sending the whole stored rows to every partition would have cost
+     * @param untrimmedBytes an estimate of what sending the whole stored rows would have cost, to the partitions that got a frame
      */
     public record Traffic(
             long requestCount,
@@ -46,8 +46,10 @@ public record RootStatus(
             @Nullable SignatureId signatureId,
             int featureCount) {}
 
-    /** The state of a root's connection to a leaf, best first. */
+    /** The state of a root's connection to a leaf. If lanes differ, the first of their states in this order applies. */
     public enum Health {
+        /** Has owed an answer for over a second. Idle lanes notice that seconds after a busy one, so it comes first. */
+        UNRESPONSIVE,
         SERVING,
         /** Slow or silent: used only when no other replica is, until it answers a probe quickly. */
         EJECTED,

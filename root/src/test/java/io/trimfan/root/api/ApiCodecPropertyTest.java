@@ -48,7 +48,7 @@ class ApiCodecPropertyTest {
         ScoreQuery query = generateQuery(seed, candidateCount);
 
         encodeRequests(query).forEach((codec, body) -> {
-            ScoreQuery decoded = codec.decodeScoreRequest(body, resolver).toQuery(null);
+            ScoreQuery decoded = codec.decodeScoreRequest(body, resolver).toQuery(null, false);
             assertThat(decoded.userId()).isEqualTo(query.userId());
             assertThat(decoded.candidateIds()).isEqualTo(query.candidateIds());
             for (Column expected : query.features().getColumns()) {

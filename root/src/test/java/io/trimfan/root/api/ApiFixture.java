@@ -54,7 +54,8 @@ public final class ApiFixture implements AutoCloseable {
                 service,
                 store,
                 Metrics.createRegistry(),
-                traces);
+                traces,
+                null);
         channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort())
                 .usePlaintext()
                 .flowControlWindow(1 << 16)

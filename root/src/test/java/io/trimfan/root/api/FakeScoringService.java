@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Records queries and permits, and answers with whatever a test sets. */
 public final class FakeScoringService implements ScoringService {
-    static final Catalog CATALOG = Catalog.parse("""
+    public static final Catalog CATALOG = Catalog.parse("""
             {"features":[
               {"name":"age","scope":"user","type":"int8"},
               {"name":"hour","scope":"context","type":"int32"},
@@ -61,7 +61,7 @@ public final class FakeScoringService implements ScoringService {
             query -> CompletableFuture.completedFuture(createResult(query));
 
     /** Scores a candidate with a quarter of its ID. Negative IDs and the user are unknown, and p1 is missing. */
-    static ScoreResult createResult(ScoreQuery query) {
+    public static ScoreResult createResult(ScoreQuery query) {
         long[] ids = query.candidateIds();
         float[] scores = new float[ids.length];
         Row[] rows = new Row[ids.length];

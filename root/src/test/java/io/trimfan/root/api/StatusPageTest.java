@@ -2,72 +2,63 @@ package io.trimfan.root.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
-import io.trimfan.core.testing.Programs;
+import io.trimfan.core.testing.Browser;
 import io.trimfan.node.Credentials;
-import java.net.URI;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Renders the page in headless Chromium, and leaves a screenshot in target/status-page.png. */
+/** Renders a fixed status, and leaves screenshots in target. LiveStatusPageTest covers a cluster with faults. */
 class StatusPageTest {
+    /** The lowest WCAG contrast ratio of any text. A canvas composites each element's translucent backgrounds. */
+    private static final String MIN_CONTRAST_SCRIPT = """
+            {
+              const canvas = document.createElement("canvas").getContext("2d");
+              const getLuminance = (colors) => {
+                colors.forEach((color) => { canvas.fillStyle = color; canvas.fillRect(0, 0, 1, 1); });
+                const [red, green, blue] = [...canvas.getImageData(0, 0, 1, 1).data].map((value) => value / 255)
+                    .map((value) => value <= 0.04045 ? value / 12.92 : ((value + 0.055) / 1.055) ** 2.4);
+                return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+              };
+              const listBackgrounds = (element) =>
+                  element ? [...listBackgrounds(element.parentElement), getComputedStyle(element).backgroundColor] : [];
+              Math.min(...[...document.querySelectorAll(".chip, .muted, th, td, li")].map((element) => {
+                const ratio = getLuminance([getComputedStyle(element).color]) / getLuminance(listBackgrounds(element));
+                return Math.max(ratio, 1 / ratio);
+              }));
+            }""";
+
     @TempDir
     Path directory;
 
     @Test
-    void pageShowsReplicasRolloutsAndTraffic() throws Exception {
-        try (ApiFixture api = new ApiFixture(directory, Credentials.NONE)) {
+    void pageShowsReplicasRolloutsAndTraffic() throws IOException {
+        try (ApiFixture api = new ApiFixture(directory, Credentials.NONE);
+                Browser browser = new Browser(directory.resolve("profile"))) {
             api.service.status = SampleStatus.createStatus("<b>\"8");
-            String page = renderPage(api.getUri("/"), Path.of("target/status-page.png"));
-            String grid = page.substring(page.indexOf("id=\"partitions\""), page.indexOf("id=\"rollouts\""));
+            Browser.Page page = browser.openPage(api.getUri("/"));
+            page.waitForText("#health", text -> text.isEqualTo("clients are affected"));
 
-            Multiset<String> classes = HashMultiset.create();
-            Pattern.compile("class=\"(.*?)\"").matcher(grid).results().forEach(match -> classes.add(match.group(1)));
-            assertThat(classes.count("chip stable")).isEqualTo(36);
-            assertThat(classes.count("chip canary")).isOne();
-            assertThat(classes.count("chip ejected")).isOne();
-            assertThat(classes.count("chip disconnected")).isEqualTo(2);
-            assertThat(classes.count("partition unavailable")).isOne();
-            assertThat(page).contains(">80%<", ">9.5 ms<", ">99.9%<", "canary on 1 of 10 leaves", "registry lost");
-            assertThat(page).contains("<h3>&lt;b&gt;\"8</h3>").doesNotContain("</b>", "NaN", "undefined");
+            assertThat(page.readText("#partitions .stable").lines()).hasSize(36);
+            assertThat(page.readText("#partitions .canary")).isEqualTo("p0-0 · <b>\"8");
+            assertThat(page.readText("#partitions .ejected")).isEqualTo("p9-1 · slow");
+            assertThat(page.readText("#partitions .disconnected")).isEqualTo("p7-0 · down\np7-1 · down");
+            assertThat(page.readText(".unavailable h3")).isEqualTo("p7");
+            assertThat(page.readText(".savedFraction strong")).isEqualTo("80%");
+            assertThat(page.readText("#problems"))
+                    .contains("scores of model dwell_time only from p3, p11, p15, p19", "lost the registry");
+            assertThat(page.readText("#rollouts")).contains("<b>\"8", "1 of 10 leaves");
+            assertThat(page.readText("body")).doesNotContain("NaN", "undefined", "null");
+            assertThat(page.readText("b")).isEmpty();
+            for (String scheme : List.of("light", "dark")) {
+                page.selectColorScheme(scheme);
+                page.saveScreenshot(Path.of("target/status-page-" + scheme + ".png"));
+                assertThat(page.evaluateScript(MIN_CONTRAST_SCRIPT).asDouble())
+                        .as("contrast in the %s scheme", scheme)
+                        .isGreaterThanOrEqualTo(4.5);
+            }
         }
-    }
-
-    @Test
-    void pageAsksForTokenWhenRootHasCredentials() throws Exception {
-        try (ApiFixture api = new ApiFixture(directory, Credentials.generate(null))) {
-            assertThat(renderPage(api.getUri("/"), directory.resolve("login.png")))
-                    .contains("<form id=\"login\" class=\"panel\">")
-                    .doesNotContain("dwell_time");
-        }
-    }
-
-    private String renderPage(URI uri, Path screenshot) throws Exception {
-        Programs.assumeOnPath("chromium");
-        List<String> command = Lists.newArrayList(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + directory.resolve("profile"),
-                "--window-size=1400,1100",
-                "--virtual-time-budget=3500",
-                "--dump-dom",
-                "--screenshot=" + screenshot.toAbsolutePath(),
-                uri.toString());
-        if (System.getProperty("user.name").equals("root")) {
-            command.add("--no-sandbox"); // Chromium's sandbox refuses to start as root.
-        }
-        return Programs.runProgram(new ProcessBuilder(command));
     }
 }

@@ -13,6 +13,7 @@ public final class ApiLimits {
     public static final int MAX_NAME_COUNT = 4_096;
 
     public static final int MAX_DEADLINE_MILLIS = 600_000;
+    static final int MAX_CLIENT_REQUEST_ID_LENGTH = 256;
     public static final int MAX_CONCURRENT_WRITES = 256;
     static final int MAX_CONCURRENT_DEBUG_CALLS = 4;
     static final int MAX_DEBUG_BYTES = 64 << 20;

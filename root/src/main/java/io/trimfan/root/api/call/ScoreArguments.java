@@ -20,12 +20,18 @@ public record ScoreArguments(
         List<String> partitions,
         List<String> models,
         boolean debug,
-        @Nullable RankingSpec ranking) {
+        @Nullable RankingSpec ranking,
+        @Nullable String clientRequestId) {
     public static final long DEFAULT_DEADLINE_MILLIS = ScoreQuery.DEFAULT_TIMEOUT.toMillis();
 
     public ScoreArguments {
         if (deadlineMillis < 1 || deadlineMillis > ApiLimits.MAX_DEADLINE_MILLIS) {
             throw invalidArgument("deadline_ms=%d, expected 1 to %d", deadlineMillis, ApiLimits.MAX_DEADLINE_MILLIS);
+        }
+        if (clientRequestId != null && clientRequestId.length() > ApiLimits.MAX_CLIENT_REQUEST_ID_LENGTH) {
+            throw invalidArgument(
+                    "client_request_id has %d characters, expected at most %d",
+                    clientRequestId.length(), ApiLimits.MAX_CLIENT_REQUEST_ID_LENGTH);
         }
         if (!partitions.isEmpty() && !models.isEmpty()) {
             throw invalidArgument("the request has both 'partitions' and 'models', expected at most one of them");
@@ -40,12 +46,13 @@ public record ScoreArguments(
     }
 
     /** Returns the query, whose timeout is the shorter of the message's and {@code protocolTimeout}. */
-    public ScoreQuery toQuery(@Nullable Duration protocolTimeout) {
+    public ScoreQuery toQuery(@Nullable Duration protocolTimeout, boolean isLogged) {
         Duration timeout = Duration.ofMillis(deadlineMillis);
         if (protocolTimeout != null) {
             timeout = Comparators.min(timeout, protocolTimeout);
         }
         List<String> requiredModels = ranking == null ? List.of() : ranking.listRequiredModels();
-        return new ScoreQuery(userId, candidateIds, features, timeout, partitions, models, requiredModels, debug);
+        return new ScoreQuery(
+                userId, candidateIds, features, timeout, partitions, models, requiredModels, debug || isLogged);
     }
 }

@@ -14,12 +14,14 @@ import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.root.featurelog.FeatureLog;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.RecentInlineFeatures;
 import io.trimfan.root.scoring.RecentRowSize;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.status.TrafficWindow;
 import io.trimfan.root.trace.RequestTiming;
 import io.trimfan.root.trace.TraceExporter;
 import java.time.Instant;
@@ -39,7 +41,9 @@ public final class ScoreHandler {
 
     private final ScoringService service;
     private final BooleanSupplier readiness;
+    private final TrafficWindow traffic;
     private final @Nullable TraceExporter traces;
+    private final @Nullable FeatureLog featureLog;
     private final FeatureResolver resolver;
     private final RecentInlineFeatures inlineFeatures = new RecentInlineFeatures();
     private final Semaphore debugPermits = new Semaphore(ApiLimits.MAX_CONCURRENT_DEBUG_CALLS);
@@ -47,7 +51,14 @@ public final class ScoreHandler {
     private final Counter lateResponses;
 
     public ScoreHandler(
-            ScoringService service, BooleanSupplier readiness, MeterRegistry registry, @Nullable TraceExporter traces) {
+            ScoringService service,
+            BooleanSupplier readiness,
+            MeterRegistry registry,
+            TrafficWindow traffic,
+            @Nullable TraceExporter traces,
+            @Nullable FeatureLog featureLog) {
+        this.featureLog = featureLog;
+        this.traffic = traffic;
         this.traces = traces;
         this.service = service;
         this.readiness = readiness;
@@ -76,7 +87,9 @@ public final class ScoreHandler {
         permit.acceptBody();
         permit.useRowSize(getConnectionRowSize(context));
         ScoreArguments arguments = codec.decodeScoreRequest(body, resolver);
-        ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()));
+        // A debug request explains a score, and no user sees it.
+        FeatureLog log = featureLog != null && !arguments.debug() && featureLog.selectRequest() ? featureLog : null;
+        ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()), log != null);
         inlineFeatures.recordFeatures(arguments.features(), bodyNanos);
         if (arguments.debug()) {
             return scoreWithInputs(context, codec, arguments, query, permit);
@@ -87,8 +100,8 @@ public final class ScoreHandler {
         return service.score(query, permit)
                 .thenApplyAsync(
                         result -> {
-                            HttpData response = codec.encodeScoreResponse(
-                                    ScoreReply.of(arguments, result, List.of()), context.alloc());
+                            ScoreReply reply = ScoreReply.of(arguments, result, List.of());
+                            HttpData response = codec.encodeScoreResponse(reply, context.alloc());
                             RequestTiming timing = new RequestTiming(
                                     permit.getAdmissionNanos(),
                                     bodyNanos,
@@ -96,6 +109,10 @@ public final class ScoreHandler {
                                     System.nanoTime(),
                                     Instant.now());
                             recordOutcome(context, query, result, timing);
+                            if (log != null) {
+                                log.submitRequest(
+                                        arguments.clientRequestId(), result, reply.ranking(), service.getCatalog());
+                            }
                             return response;
                         },
                         context.eventLoop().withoutContext());
@@ -119,6 +136,7 @@ public final class ScoreHandler {
         if (late) {
             lateResponses.increment();
         }
+        traffic.recordResponse(result, timing.endNanos() - timing.startNanos(), late);
         context.setAdditionalResponseHeader(SERVER_TIMING, timing.formatHeader(result));
         if (traces != null) {
             traces.recordRequest(context.request().headers(), result, timing, late);
@@ -136,9 +154,14 @@ public final class ScoreHandler {
         }
         return service.score(query, permit)
                 .thenApplyAsync(
-                        result -> codec.encodeScoreResponse(
-                                ScoreReply.of(arguments, result, DebugInputs.formatRows(result, service.getCatalog())),
-                                context.alloc()),
+                        result -> {
+                            // A debug response may miss its deadline, so that does not count.
+                            traffic.recordResponse(result, System.nanoTime() - permit.getAdmissionNanos(), false);
+                            return codec.encodeScoreResponse(
+                                    ScoreReply.of(
+                                            arguments, result, DebugInputs.formatRows(result, service.getCatalog())),
+                                    context.alloc());
+                        },
                         context.blockingTaskExecutor())
                 .whenComplete((_, _) -> debugPermits.release());
     }

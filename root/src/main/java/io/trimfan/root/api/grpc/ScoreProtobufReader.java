@@ -35,6 +35,8 @@ final class ScoreProtobufReader {
     private static final int FEATURE = (ScoreRequest.FEATURES_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int DEBUG = (ScoreRequest.DEBUG_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
     private static final int RANKING = (ScoreRequest.RANKING_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
+    private static final int CLIENT_REQUEST_ID =
+            (ScoreRequest.CLIENT_REQUEST_ID_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
 
     private final FeatureResolver resolver;
     private final Map<Feature, ByteBuffer> serializedColumns = new LinkedHashMap<>();
@@ -49,6 +51,7 @@ final class ScoreProtobufReader {
         List<String> partitions = new ArrayList<>();
         List<String> models = new ArrayList<>();
         boolean debug = false;
+        String clientRequestId = null;
         RankingProtobufReader ranking = null;
         ProtobufFields.IdList idList = new ProtobufFields.IdList("candidate_ids");
         CodedInputStream input = ProtobufFields.openMessage(bytes, offset, length);
@@ -66,6 +69,7 @@ final class ScoreProtobufReader {
                     ranking = ranking == null ? new RankingProtobufReader() : ranking;
                     ranking.mergeMessage(input);
                 }
+                case CLIENT_REQUEST_ID -> clientRequestId = input.readStringRequireUtf8();
                 default -> input.skipField(tag);
             }
         }
@@ -84,7 +88,8 @@ final class ScoreProtobufReader {
                 partitions,
                 models,
                 debug,
-                ranking == null ? null : ranking.toSpec());
+                ranking == null ? null : ranking.toSpec(),
+                clientRequestId);
     }
 
     private void addColumn(ProtobufFields.FeatureEntry entry) {

@@ -20,6 +20,7 @@ import io.trimfan.root.api.call.Admission;
 import io.trimfan.root.api.call.ApiCodec;
 import io.trimfan.root.api.call.ApiError;
 import io.trimfan.root.api.call.ApiMethod;
+import io.trimfan.root.status.TrafficWindow;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -54,18 +55,26 @@ public final class UnaryEndpoint implements HttpService {
     private final ApiCodec codec;
     private final Authorizer authorizer;
     private final MemoryBudget byteBudget;
+    private final TrafficWindow traffic;
+    private final String methodName;
     private final Timer latencyTimer;
     private final Function<String, Counter> errorCounterFactory;
     private final Map<String, Counter> errorCounters = new ConcurrentHashMap<>();
 
     public UnaryEndpoint(
-            ApiMethod method, ApiCodec codec, Authorizer authorizer, MemoryBudget byteBudget, MeterRegistry registry) {
+            ApiMethod method,
+            ApiCodec codec,
+            Authorizer authorizer,
+            MemoryBudget byteBudget,
+            MeterRegistry registry,
+            TrafficWindow traffic) {
         this.method = method;
         this.codec = codec;
         this.authorizer = authorizer;
         this.byteBudget = byteBudget;
-        Tags tags = Tags.of(
-                "method", requireNonNull(method.grpcMethod().getBareMethodName()), "protocol", codec.getProtocolName());
+        this.traffic = traffic;
+        methodName = requireNonNull(method.grpcMethod().getBareMethodName());
+        Tags tags = Tags.of("method", methodName, "protocol", codec.getProtocolName());
         latencyTimer = Timer.builder("trimfan.api.call")
                 .description("Successful calls, from their headers until the response is encoded")
                 .tags(tags)
@@ -134,6 +143,7 @@ public final class UnaryEndpoint implements HttpService {
 
     private HttpResponse reportError(ApiError error) {
         errorCounters.computeIfAbsent(error.code(), errorCounterFactory).increment();
+        traffic.recordFailure(methodName, error.code());
         return codec.encodeError(error);
     }
 }

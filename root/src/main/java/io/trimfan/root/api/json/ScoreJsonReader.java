@@ -28,6 +28,7 @@ final class ScoreJsonReader {
     private List<String> models = List.of();
     private boolean debug;
     private @Nullable RankingSpec ranking;
+    private @Nullable String clientRequestId;
 
     ScoreJsonReader(FeatureResolver resolver) {
         this.resolver = resolver;
@@ -40,7 +41,15 @@ final class ScoreJsonReader {
         InlineFeatures.Builder features = new InlineFeatures.Builder(candidateIds.length);
         columns.forEach(features::addColumn);
         return new ScoreArguments(
-                requiredUserId, candidateIds, features.build(), deadlineMillis, partitions, models, debug, ranking);
+                requiredUserId,
+                candidateIds,
+                features.build(),
+                deadlineMillis,
+                partitions,
+                models,
+                debug,
+                ranking,
+                clientRequestId);
     }
 
     private void readField(String key, JsonParser parser) throws IOException {
@@ -56,6 +65,7 @@ final class ScoreJsonReader {
             case "features" -> JsonFields.readObject(parser, key, this::readFeature);
             case "debug" -> debug = JsonFields.readBoolean(parser, key);
             case "ranking" -> ranking = new RankingJsonReader().readSpec(parser);
+            case "client_request_id" -> clientRequestId = JsonFields.readString(parser, key);
             default ->
                 throw JsonFields.createUnknownKeyError(
                         key,
@@ -66,7 +76,8 @@ final class ScoreJsonReader {
                         "models",
                         "features",
                         "debug",
-                        "ranking");
+                        "ranking",
+                        "client_request_id");
         }
     }
 

@@ -105,7 +105,7 @@ class ApiCodecTest {
                 .isTrue();
         assertThat(ScoreRequest.getDescriptor().getFields())
                 .as("fields that ScoreProtobufReader knows")
-                .hasSize(8);
+                .hasSize(9);
     }
 
     @Test

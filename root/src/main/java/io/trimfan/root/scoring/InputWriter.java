@@ -1,0 +1,50 @@
+package io.trimfan.root.scoring;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.core.value.ValueJson;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Writes the exact inputs of a request's candidates as the JSON fields that {@code model score} reads. */
+public final class InputWriter {
+    public static final String ABSENT_KEY = "_absent";
+
+    private final FeatureSnapshot snapshot;
+    private final Set<Feature> features;
+
+    /** The query of {@code result} must have kept its values. */
+    public InputWriter(ScoreResult result, Catalog catalog) {
+        snapshot = result.snapshot();
+        // A leaf may read features that this root's catalog does not have yet.
+        features = new LinkedHashSet<>(catalog.getFeatures());
+        result.results()
+                .forEach(partition -> features.addAll(partition.signature().getFeatures()));
+    }
+
+    public List<String> listFeatureNames() {
+        return features.stream().map(Feature::name).toList();
+    }
+
+    /** Writes into the open object. */
+    public void writeFields(JsonGenerator json, int candidateIndex) throws IOException {
+        Map<String, FeatureValue> values = snapshot.toValues(candidateIndex);
+        json.writeFieldName("id");
+        ValueJson.writeEntityId(json, snapshot.candidates().ids()[candidateIndex]);
+        ValueJson.writeFields(json, features, values);
+        // An omitted nullable feature would be read back as null, so the absent ones are listed.
+        List<String> absentNames = features.stream()
+                .map(Feature::name)
+                .filter(name -> !values.containsKey(name))
+                .toList();
+        if (!absentNames.isEmpty()) {
+            json.writeObjectField(ABSENT_KEY, absentNames);
+        }
+    }
+}

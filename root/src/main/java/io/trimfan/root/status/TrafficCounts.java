@@ -1,0 +1,106 @@
+package io.trimfan.root.status;
+
+import static java.util.Comparator.comparing;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.node.VersionMeters;
+import io.trimfan.root.scoring.MissingPartition;
+import io.trimfan.root.scoring.PartitionResult;
+import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.root.status.RecentTraffic.FailedCalls;
+import io.trimfan.root.status.RecentTraffic.MissingResults;
+import io.trimfan.root.status.RecentTraffic.VersionTraffic;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The outcomes of the client calls in one period. Periods can be added. */
+final class TrafficCounts {
+    private record Failure(String method, String code) {}
+
+    private final LatencyHistogram latency = new LatencyHistogram();
+    private final Multiset<Failure> failures = HashMultiset.create();
+    private final Multiset<MissingPartition> missingPartitions = HashMultiset.create();
+    private final Map<VersionMeters.Key, VersionCounts> versions = new HashMap<>();
+    private long completeCount;
+    private long lateCount;
+    private long missingScoreCount;
+
+    void addResponse(ScoreResult result, long latencyNanos, boolean late) {
+        latency.addSample(latencyNanos);
+        if (late) {
+            lateCount++;
+        } else if (result.isComplete()) {
+            completeCount++;
+        }
+        for (MissingPartition missing : result.missingPartitions()) {
+            missingPartitions.add(missing);
+            missingScoreCount += result.snapshot().getCandidateCount();
+        }
+        for (int index = 0; index < result.results().size(); index++) {
+            PartitionResult partition = result.results().get(index);
+            getVersionCounts(new VersionMeters.Key(partition.model(), partition.version()))
+                    .addResult(
+                            partition,
+                            result.timeline().answerNanos().get(index)
+                                    - result.timeline().fanOutNanos());
+        }
+    }
+
+    void addFailure(String method, String code) {
+        failures.add(new Failure(method, code));
+    }
+
+    void addAll(TrafficCounts other) {
+        latency.addAll(other.latency);
+        failures.addAll(other.failures);
+        missingPartitions.addAll(other.missingPartitions);
+        other.versions.forEach((key, counts) -> getVersionCounts(key).addAll(counts));
+        completeCount += other.completeCount;
+        lateCount += other.lateCount;
+        missingScoreCount += other.missingScoreCount;
+    }
+
+    RecentTraffic toTraffic(double seconds) {
+        List<FailedCalls> failedCalls = failures.elementSet().stream()
+                .map(failure -> new FailedCalls(failure.method(), failure.code(), failures.count(failure)))
+                .sorted(comparing(FailedCalls::method).thenComparing(FailedCalls::code))
+                .toList();
+        List<VersionTraffic> versionTraffic = versions.entrySet().stream()
+                .map(entry -> entry.getValue().toTraffic(entry.getKey()))
+                .sorted(comparing(VersionTraffic::model).thenComparing(VersionTraffic::version))
+                .toList();
+        return new RecentTraffic(
+                seconds,
+                latency.getCount(),
+                failedCalls.stream()
+                        .filter(calls -> calls.method()
+                                .equals(ScoringGrpc.getScoreMethod().getBareMethodName()))
+                        .mapToLong(FailedCalls::count)
+                        .sum(),
+                completeCount,
+                lateCount,
+                missingScoreCount
+                        + versionTraffic.stream()
+                                .mapToLong(VersionTraffic::candidateCount)
+                                .sum(),
+                missingScoreCount
+                        + versionTraffic.stream()
+                                .mapToLong(VersionTraffic::unscoredCount)
+                                .sum(),
+                latency.getCount() == 0 ? null : latency.computeQuantiles(),
+                failedCalls,
+                missingPartitions.elementSet().stream()
+                        .map(missing -> new MissingResults(
+                                missing.partition(), missing.reason().name(), missingPartitions.count(missing)))
+                        .sorted(comparing(MissingResults::partition).thenComparing(MissingResults::reason))
+                        .toList(),
+                versionTraffic);
+    }
+
+    private VersionCounts getVersionCounts(VersionMeters.Key key) {
+        return versions.computeIfAbsent(key, _ -> new VersionCounts());
+    }
+}
