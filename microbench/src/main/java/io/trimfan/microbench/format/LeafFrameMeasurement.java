@@ -127,6 +127,8 @@ public final class LeafFrameMeasurement {
         private final long[] plainNanos = new long[frameCount];
         private final long[] allocatedBytes = new long[frameCount];
 
+        private long journalPosition = ReuseFormat.NO_POSITION;
+
         Leaf(Model model) {
             this.model = model;
             signature = model.getSignature();
@@ -147,14 +149,14 @@ public final class LeafFrameMeasurement {
             plainNanos[sample] = System.nanoTime() - startNanos;
 
             ReusePayload encoded = requireNonNull(encoder.preparePayload(projection));
-            encoded.writePayload(
-                    inlineRows, ReuseFormat.NO_POSITION, sendBuffer.asSlice(0, encoded.getSize(inlineRows)));
+            encoded.writePayload(inlineRows, journalPosition, sendBuffer.asSlice(0, encoded.getSize(inlineRows)));
             payload = receivePayload(encoded.getSize(inlineRows));
             long startBytes = THREADS.getCurrentThreadAllocatedBytes();
             startNanos = System.nanoTime();
             ReuseDecoder.Result result = decoder.decodePayload(signature, payload, rowCount, this::scoreBatch);
             reuseNanos[sample] = System.nanoTime() - startNanos;
             allocatedBytes[sample] = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+            journalPosition = result.report().firstPosition() + result.report().changes().length;
             checkState(
                     result instanceof ReuseDecoder.Scored && Arrays.equals(reuseScores, plainScores),
                     "a reuse frame and a plain frame differ in scores");

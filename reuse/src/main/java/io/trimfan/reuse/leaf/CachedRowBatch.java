@@ -1,5 +1,7 @@
 package io.trimfan.reuse.leaf;
 
+import static io.trimfan.reuse.leaf.TranspositionKernels.BLOCK_ROW_COUNT;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
@@ -54,13 +56,13 @@ final class CachedRowBatch implements TiledBatch {
     }
 
     /**
-     * Points this batch at the converted rows at {@code rowAddresses}, and at the payload of the other scopes.
+     * Points this batch at converted rows, as {@link RowPrefetcher#describeRow} gives them, and at the payload of the other scopes.
      *
      * @throws io.trimfan.core.TrimfanException if {@code sharedPayload} is malformed
      */
-    void wrap(MemorySegment sharedPayload, long[] rowAddresses, int rowCount) {
+    void wrap(MemorySegment sharedPayload, long[] rowDescriptors, int rowCount) {
         sharedColumns.wrap(sharedPayload, rowCount);
-        rows = rowAddresses;
+        rows = rowDescriptors;
     }
 
     @Override
@@ -86,11 +88,24 @@ final class CachedRowBatch implements TiledBatch {
             assignMemory(address, capacity);
         }
         int rowCount = sharedColumns.loadTile(firstRow, capacity).getRowCount();
-        System.arraycopy(rows, firstRow, scratch.cursors, 0, rowCount);
         for (RowPart part : parts) {
-            part.loadColumns(scratch.cursors, rowCount);
+            part.startTile();
+        }
+        for (int row = 0; row < rowCount; row += BLOCK_ROW_COUNT) {
+            loadBlock(firstRow + row, row, Math.min(BLOCK_ROW_COUNT, rowCount - row));
+        }
+        for (RowPart part : parts) {
+            part.finishTile(rowCount);
         }
         return tile;
+    }
+
+    /** All parts read a block while its rows are in the L1 cache, and their pages in the TLB. */
+    private void loadBlock(int batchRow, int tileRow, int rowCount) {
+        scratch.prefetcher.prefetchRows(rows, batchRow, rowCount, scratch.cursors);
+        for (RowPart part : parts) {
+            part.loadBlock(scratch.cursors, tileRow, rowCount);
+        }
     }
 
     /** Returns the size of the assigned memory. */

@@ -27,30 +27,27 @@ final class ElementTransposer {
     }
 
     /**
-     * Fills the columns of {@code matrices}, which are in word order, from the rows at {@code rows}. It overwrites the
-     * addresses from {@code rowCount} to the next multiple of 64.
+     * Writes 1 to 64 rows to the columns of {@code matrices}, which are in word order, from index {@code firstRow}. It overwrites
+     * the rest of the 64 addresses in {@code rows}, and as many arbitrary values follow in each column.
      */
-    void transposeRows(long[] rows, int rowCount, ElementMatrix[] matrices) {
-        Arrays.fill(rows, rowCount, Math.ceilDiv(rowCount, BLOCK_ROW_COUNT) * BLOCK_ROW_COUNT, rows[0]);
-        int startWord = matrices[0].firstWord & -LANE_COUNT;
+    void transposeRows(long[] rows, int rowCount, ElementMatrix[] matrices, int firstRow) {
+        Arrays.fill(rows, rowCount, BLOCK_ROW_COUNT, rows[0]);
         int endWord = matrices[matrices.length - 1].endWord;
-        for (int firstRow = 0; firstRow < rowCount; firstRow += BLOCK_ROW_COUNT) {
-            for (int word = startWord; word < endWord; word += LANE_COUNT) {
-                long wordColumns = transposeBlock(rows, firstRow, word * Integer.BYTES);
-                for (ElementMatrix matrix : matrices) {
-                    writeColumns(wordColumns, word, matrix, firstRow);
-                }
+        for (int word = matrices[0].firstWord & -LANE_COUNT; word < endWord; word += LANE_COUNT) {
+            long wordColumns = transposeBlock(rows, word * Integer.BYTES);
+            for (ElementMatrix matrix : matrices) {
+                writeColumns(wordColumns, word, matrix, firstRow);
             }
         }
     }
 
     /** Returns the address of the word columns of the vectors at {@code offset}. */
-    private long transposeBlock(long[] rows, int firstRow, int offset) {
+    private long transposeBlock(long[] rows, int offset) {
         long firstBlock = blocks.address();
         long secondBlock = firstBlock + BLOCK_SIZE;
-        TranspositionKernels.unzipFourWays(rows, firstRow, offset, firstBlock);
+        TranspositionKernels.unzipFourWays(rows, offset, firstBlock);
         switch (LANE_COUNT) {
-            case 16 -> TranspositionKernels.unzipFourWays(blockVectors, 0, 0, secondBlock);
+            case 16 -> TranspositionKernels.unzipFourWays(blockVectors, 0, secondBlock);
             case 8 -> TranspositionKernels.unzipTwoWays(firstBlock, secondBlock);
             default -> {
                 return firstBlock;

@@ -78,15 +78,19 @@ final class FixedPart implements RowPart {
     }
 
     @Override
-    public void loadColumns(long[] cursors, int rowCount) {
+    public void loadBlock(long[] cursors, int firstRow, int rowCount) {
         if (matrices.length > 0) {
-            transposer.transposeRows(cursors, rowCount, matrices);
-        }
-        for (int featureIndex : featureIndexes) {
-            tile.setValueCount(featureIndex, rowCount);
+            transposer.transposeRows(cursors, rowCount, matrices, firstRow);
         }
         for (int row = 0; row < rowCount; row++) {
             cursors[row] += size;
+        }
+    }
+
+    @Override
+    public void finishTile(int rowCount) {
+        for (int featureIndex : featureIndexes) {
+            tile.setValueCount(featureIndex, rowCount);
         }
     }
 

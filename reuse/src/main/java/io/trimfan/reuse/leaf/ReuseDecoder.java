@@ -37,7 +37,6 @@ public final class ReuseDecoder {
     private final TrimmedRowCache cache;
     private final AtomicLong pin;
     private final LruCache<Signature, CachedRowBatch> batches;
-    private final RowPrefetcher prefetcher = new RowPrefetcher();
     private final RowDigest digest = new RowDigest();
     private final BitSet missingRows = new BitSet();
 
@@ -102,11 +101,21 @@ public final class ReuseDecoder {
         rows = Longs.ensureCapacity(rows, rowCount, rowCount / 4);
         ring.getIndex().prefetchSlots(tag, frame.getHashes(), rowCount, cachedRows);
         ring.getIndex().guessRows(tag, frame.getHashes(), cachedCount, cachedRows);
-        prefetcher.prefetchRows(cachedRows, cachedCount);
+        RowPrefetcher.loadLines(rows, copyFoundRows(cachedCount));
         Bytes.checkSize(resolveRows(ring, tag, rowCount));
         if (missingRows.isEmpty()) {
             ring.pinRows(pin, cachedRows, cachedCount);
         }
+    }
+
+    /** Copies the non-zero addresses of {@code cachedRows} to {@code rows}, and returns their number. */
+    private int copyFoundRows(int cachedCount) {
+        int count = 0;
+        for (int index = 0; index < cachedCount; index++) {
+            rows[count] = cachedRows[index];
+            count += Long.signum(cachedRows[index]);
+        }
+        return count;
     }
 
     /** Replaces each guess in {@code cachedRows} with the row's address. Returns the total size of the rows that it found. */
@@ -123,7 +132,7 @@ public final class ReuseDecoder {
                 address = frame.getInlineRow(inlineIndex++);
             } else {
                 long hash = hashes[row - inlineIndex];
-                address = cachedRows[row - inlineIndex] & -RowMemory.ALIGNMENT;
+                address = cachedRows[row - inlineIndex];
                 if (address != 0 && !RowIndex.matchesRow(address, tag, hash)) {
                     address = ring.getIndex().findRow(tag, hash);
                 }
@@ -135,8 +144,9 @@ public final class ReuseDecoder {
                 cachedRows[row - inlineIndex] = address;
             }
             digest.setKey(row, RowMemory.getEntityId(address), RowMemory.getRevision(address));
-            rows[row] = address;
-            totalSize += RowMemory.getSize(address);
+            int size = RowMemory.getSize(address);
+            rows[row] = RowPrefetcher.describeRow(address, size);
+            totalSize += size;
         }
         return totalSize;
     }

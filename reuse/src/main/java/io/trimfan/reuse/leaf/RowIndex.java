@@ -4,19 +4,11 @@ import io.trimfan.core.NativeMemory;
 import java.lang.foreign.MemorySegment;
 
 /**
- * Finds cached rows by signature tag and hash, with linear probing. A slot holds 31 bits derived from both, the row's
- * number of cache lines, and its location. Not thread-safe.
+ * Finds cached rows by signature tag and hash, with linear probing. A slot holds 32 bits derived from both, and the row's
+ * location. Not thread-safe.
  */
 final class RowIndex {
-    /** A longer row is recorded with this many lines. The hardware prefetcher recognizes the rest. */
-    static final int MAX_LINE_COUNT = 16;
-
     private static final long EMPTY = 0;
-    private static final int LINE_COUNT_SHIFT = 29;
-    private static final long LOCATION_MASK = (1L << LINE_COUNT_SHIFT) - 1;
-
-    /** A slot's high half is its check, except for this bit, which belongs to the line count. */
-    private static final int CHECK_MASK = ~1;
 
     private final MemorySegment slots;
     private final int slotCount;
@@ -26,7 +18,7 @@ final class RowIndex {
 
     private int rowCount;
 
-    /** Indexes rows at up to 32 GiB after {@code firstRowAddress}. */
+    /** Indexes rows at up to 256 GiB after {@code firstRowAddress}. */
     RowIndex(MemorySegment slots, long firstRowAddress) {
         this.slots = slots.fill((byte) 0);
         slotCount = (int) (slots.byteSize() / Long.BYTES);
@@ -50,14 +42,14 @@ final class RowIndex {
     }
 
     /**
-     * Writes the address of the row that each hash probably has plus its line count less 1, or 0 if there is certainly no
-     * row. It reads no row, so the caller can overlap those cache misses too.
+     * Writes the address of the row that each hash probably has, or 0 if there is certainly none. It reads no row, so the
+     * caller can overlap those cache misses too.
      */
     void guessRows(int tag, long[] hashes, int count, long[] rows) {
         for (int index = 0; index < count; index++) {
             int check = getCheck(tag, hashes[index]);
             long slot = getSlot(findCheck(check, getHomeIndex(check)));
-            rows[index] = slot == EMPTY ? 0 : getAddress(slot) + ((slot >>> LINE_COUNT_SHIFT) & (MAX_LINE_COUNT - 1));
+            rows[index] = slot == EMPTY ? 0 : getAddress(slot);
         }
     }
 
@@ -73,11 +65,7 @@ final class RowIndex {
         long hash = RowMemory.getHash(row);
         int slotIndex = findSlotIndex(tag, hash);
         rowCount += getSlot(slotIndex) == EMPTY ? 1 : 0;
-        long lineCount = Math.min(RowMemory.getSize(row) / RowMemory.ALIGNMENT, MAX_LINE_COUNT);
-        long location = (row - baseAddress) / RowMemory.ALIGNMENT;
-        setSlot(
-                slotIndex,
-                ((long) getCheck(tag, hash) << Integer.SIZE) | ((lineCount - 1) << LINE_COUNT_SHIFT) | location);
+        setSlot(slotIndex, ((long) getCheck(tag, hash) << Integer.SIZE) | ((row - baseAddress) / RowMemory.ALIGNMENT));
     }
 
     /** Removes {@code row}. Returns false if another row had replaced it. */
@@ -88,7 +76,7 @@ final class RowIndex {
         }
         // Knuth's algorithm 6.4R: later slots of the run move up, unless that would put them before their home.
         for (int index = getNextIndex(gapIndex); getSlot(index) != EMPTY; index = getNextIndex(index)) {
-            int homeIndex = getHomeIndex(getCheck(getSlot(index)));
+            int homeIndex = getHomeIndex((int) (getSlot(index) >>> Integer.SIZE));
             if (Math.floorMod(index - homeIndex, slotCount) >= Math.floorMod(index - gapIndex, slotCount)) {
                 setSlot(gapIndex, getSlot(index));
                 gapIndex = index;
@@ -115,18 +103,14 @@ final class RowIndex {
 
     private int findCheck(int check, int firstIndex) {
         int index = firstIndex;
-        while (getCheck(getSlot(index)) != check && getSlot(index) != EMPTY) {
+        while ((int) (getSlot(index) >>> Integer.SIZE) != check && getSlot(index) != EMPTY) {
             index = getNextIndex(index);
         }
         return index;
     }
 
     private static int getCheck(int tag, long hash) {
-        return ((int) hash + tag * 0x9E37_79B9) & CHECK_MASK;
-    }
-
-    private static int getCheck(long slot) {
-        return (int) (slot >>> Integer.SIZE) & CHECK_MASK;
+        return (int) hash + tag * 0x9E37_79B9;
     }
 
     private int getHomeIndex(int check) {
@@ -138,7 +122,7 @@ final class RowIndex {
     }
 
     private long getAddress(long slot) {
-        return baseAddress + (slot & LOCATION_MASK) * RowMemory.ALIGNMENT;
+        return baseAddress + Integer.toUnsignedLong((int) slot) * RowMemory.ALIGNMENT;
     }
 
     private long getSlot(int index) {

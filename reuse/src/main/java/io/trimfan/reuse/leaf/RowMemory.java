@@ -3,6 +3,7 @@ package io.trimfan.reuse.leaf;
 import static io.trimfan.core.NativeMemory.ALL;
 import static io.trimfan.core.NativeMemory.INT;
 import static io.trimfan.core.NativeMemory.LONG;
+import static io.trimfan.core.NativeMemory.boundAddress;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.trimfan.core.Bytes;
@@ -34,11 +35,11 @@ final class RowMemory {
     private RowMemory() {}
 
     static long getEntityId(long row) {
-        return ALL.get(LONG, row);
+        return ALL.get(LONG, boundAddress(row));
     }
 
     static long getRevision(long row) {
-        return ALL.get(LONG, row + REVISION_OFFSET);
+        return ALL.get(LONG, boundAddress(row) + REVISION_OFFSET);
     }
 
     static long getHash(long row) {
@@ -46,15 +47,15 @@ final class RowMemory {
     }
 
     static int getSize(long row) {
-        return (ALL.get(INT, row + REFERENCED_OFFSET) >>> Byte.SIZE) * ALIGNMENT;
+        return (ALL.get(INT, boundAddress(row) + REFERENCED_OFFSET) >>> Byte.SIZE) * ALIGNMENT;
     }
 
     static int getTag(long row) {
-        return ALL.get(INT, row + TAG_OFFSET);
+        return ALL.get(INT, boundAddress(row) + TAG_OFFSET);
     }
 
     static boolean isReferenced(long row) {
-        return ALL.get(JAVA_BYTE, row + REFERENCED_OFFSET) != 0;
+        return ALL.get(JAVA_BYTE, boundAddress(row) + REFERENCED_OFFSET) != 0;
     }
 
     /** Completes the header of an unreferenced row of {@code size} bytes at {@code rowOffset}, which has its key. */

@@ -8,6 +8,13 @@ sealed interface RowPart permits FixedPart, GroupPart {
      */
     long assignMemory(long address, int rowCapacity);
 
-    /** Fills the columns from this part of each row, at {@code cursors[row]}, and advances that address past it. */
-    void loadColumns(long[] cursors, int rowCount);
+    default void startTile() {}
+
+    /**
+     * Adds a block of up to 64 rows to the tile, from its row {@code firstRow}. Reads this part of each at its address in
+     * {@code cursors}, and advances that address past it.
+     */
+    void loadBlock(long[] cursors, int firstRow, int rowCount);
+
+    void finishTile(int rowCount);
 }

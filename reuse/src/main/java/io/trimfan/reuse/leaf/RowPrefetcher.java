@@ -3,7 +3,7 @@ package io.trimfan.reuse.leaf;
 import static io.trimfan.core.NativeMemory.ALL;
 import static io.trimfan.core.NativeMemory.FLOAT;
 import static io.trimfan.core.NativeMemory.boundAddress;
-import static io.trimfan.reuse.leaf.RowIndex.MAX_LINE_COUNT;
+import static io.trimfan.reuse.leaf.TranspositionKernels.BLOCK_ROW_COUNT;
 
 import io.trimfan.core.Prefetch;
 import java.util.stream.LongStream;
@@ -15,7 +15,9 @@ import jdk.incubator.vector.VectorSpecies;
  * branches, so the lines to load are listed first. Not thread-safe.
  */
 final class RowPrefetcher {
-    private static final int BLOCK_ROW_COUNT = 128;
+    /** The hardware prefetcher recognizes the rest of a longer row. */
+    private static final int MAX_LINE_COUNT = 16;
+
     private static final VectorSpecies<Long> LONGS =
             LongVector.SPECIES_PREFERRED.vectorBitSize() > 512 ? LongVector.SPECIES_512 : LongVector.SPECIES_PREFERRED;
     private static final long[] LINE_OFFSETS = LongStream.range(0, MAX_LINE_COUNT)
@@ -24,26 +26,24 @@ final class RowPrefetcher {
 
     private final long[] lines = new long[BLOCK_ROW_COUNT * MAX_LINE_COUNT];
 
-    /** Loads the rows of {@code guesses}, which are from {@link RowIndex#guessRows}. */
-    void prefetchRows(long[] guesses, int rowCount) {
-        for (int first = 0; first < rowCount; first += BLOCK_ROW_COUNT) {
-            loadLines(lines, listLines(guesses, first, Math.min(first + BLOCK_ROW_COUNT, rowCount)));
-        }
+    /** Returns the row's address, with its number of lines in the bits that are zero by alignment. */
+    static long describeRow(long row, int size) {
+        return row + Math.min(size / Prefetch.CACHE_LINE_SIZE, MAX_LINE_COUNT);
     }
 
-    /** Writes every possible line of each row, and advances only past those that it has. */
-    private int listLines(long[] guesses, int fromIndex, int toIndex) {
+    /** Loads a block of rows, and writes their addresses to {@code addresses}. */
+    void prefetchRows(long[] descriptors, int firstRow, int rowCount, long[] addresses) {
         int end = 0;
-        for (int index = fromIndex; index < toIndex; index++) {
-            long guess = guesses[index];
+        for (int row = 0; row < rowCount; row++) {
+            long address = descriptors[firstRow + row] & -RowMemory.ALIGNMENT;
+            addresses[row] = address;
+            // Writes every possible line of the row, and advances only past those that it has.
             for (int line = 0; line < MAX_LINE_COUNT; line += LONGS.length()) {
-                LongVector.fromArray(LONGS, LINE_OFFSETS, line)
-                        .add(guess & -RowMemory.ALIGNMENT)
-                        .intoArray(lines, end + line);
+                LongVector.fromArray(LONGS, LINE_OFFSETS, line).add(address).intoArray(lines, end + line);
             }
-            end += ((int) guess & (MAX_LINE_COUNT - 1)) + Long.signum(guess);
+            end += (int) (descriptors[firstRow + row] - address);
         }
-        return end;
+        loadLines(lines, end);
     }
 
     /** Floats wait in a longer queue of the CPU than integers do, so more loads are in flight. */

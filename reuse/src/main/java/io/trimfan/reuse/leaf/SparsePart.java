@@ -81,14 +81,15 @@ final class SparsePart implements GroupPart {
     }
 
     @Override
-    public void loadColumns(long[] rowCursors, int rowCount) {
+    public void startTile() {
         resetCursors();
         prefetchColumns();
-        for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
-            scatterValues(rowCursors, firstRow, Math.min(firstRow + Long.SIZE, rowCount));
-            flushPresence(presenceAddress + firstRow / Byte.SIZE);
-        }
-        countValues();
+    }
+
+    @Override
+    public void loadBlock(long[] rowCursors, int firstRow, int rowCount) {
+        scatterValues(rowCursors, rowCount);
+        flushPresence(presenceAddress + firstRow / Byte.SIZE);
     }
 
     private void resetCursors() {
@@ -111,11 +112,11 @@ final class SparsePart implements GroupPart {
     }
 
     /** Appends the values of up to 64 rows to their columns. It copies 8 bytes whatever the width. */
-    private void scatterValues(long[] rowCursors, int fromRow, int toRow) {
+    private void scatterValues(long[] rowCursors, int rowCount) {
         long cursors = boundAddress(cursorAddress);
         long width = section.width();
         long entrySize = Short.BYTES + width;
-        for (int row = fromRow; row < toRow; row++) {
+        for (int row = 0; row < rowCount; row++) {
             long rowBit = 1L << row;
             long address = rowCursors[row] + Integer.BYTES;
             long end = address + ALL.get(INT, boundAddress(rowCursors[row])) * entrySize;
@@ -142,7 +143,8 @@ final class SparsePart implements GroupPart {
         }
     }
 
-    private void countValues() {
+    @Override
+    public void finishTile(int rowCount) {
         int widthShift = Integer.numberOfTrailingZeros(section.width());
         long totalSize = 0;
         for (int index = 0; index < featureIndexes.length; index++) {

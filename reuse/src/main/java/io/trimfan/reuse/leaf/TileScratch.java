@@ -1,6 +1,5 @@
 package io.trimfan.reuse.leaf;
 
-import io.trimfan.core.column.ColumnTile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
@@ -8,8 +7,10 @@ import java.lang.foreign.MemorySegment;
 final class TileScratch {
     final ElementTransposer transposer = new ElementTransposer();
 
-    /** By row, the address of its next part. */
-    final long[] cursors = new long[ColumnTile.MAX_ROW_COUNT];
+    final RowPrefetcher prefetcher = new RowPrefetcher();
+
+    /** By row of a block, the address of its next part. */
+    final long[] cursors = new long[TranspositionKernels.BLOCK_ROW_COUNT];
 
     private final Arena arena;
     private MemorySegment columns = MemorySegment.NULL;

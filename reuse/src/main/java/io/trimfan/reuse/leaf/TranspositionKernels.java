@@ -40,16 +40,15 @@ final class TranspositionKernels {
     private TranspositionKernels() {}
 
     /** Reads a vector at {@code offset} in each row, and moves each word whose index is j modulo 4 to quarter j of the target. */
-    static void unzipFourWays(long[] rows, int firstRow, int offset, long target) {
+    static void unzipFourWays(long[] rows, int offset, long target) {
         for (int row = 0; row != BLOCK_ROW_COUNT; row += 4) {
-            IntVector first =
-                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[firstRow + row] + offset), LITTLE_ENDIAN);
-            IntVector second = IntVector.fromMemorySegment(
-                    INTS, ALL, boundAddress(rows[firstRow + row + 1] + offset), LITTLE_ENDIAN);
-            IntVector third = IntVector.fromMemorySegment(
-                    INTS, ALL, boundAddress(rows[firstRow + row + 2] + offset), LITTLE_ENDIAN);
-            IntVector fourth = IntVector.fromMemorySegment(
-                    INTS, ALL, boundAddress(rows[firstRow + row + 3] + offset), LITTLE_ENDIAN);
+            IntVector first = IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row] + offset), LITTLE_ENDIAN);
+            IntVector second =
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row + 1] + offset), LITTLE_ENDIAN);
+            IntVector third =
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row + 2] + offset), LITTLE_ENDIAN);
+            IntVector fourth =
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row + 3] + offset), LITTLE_ENDIAN);
             IntVector lowEven = EVEN_LANES.selectFrom(first, second);
             IntVector lowOdd = ODD_LANES.selectFrom(first, second);
             IntVector highEven = EVEN_LANES.selectFrom(third, fourth);

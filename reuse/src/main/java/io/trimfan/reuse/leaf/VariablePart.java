@@ -25,6 +25,7 @@ final class VariablePart implements GroupPart {
     private final long[] vectorAddresses;
 
     private long presenceAddress;
+    private int valueCount;
 
     VariablePart(GroupLayout layout, int indexInGroup, ColumnTile tile, ElementTransposer transposer) {
         this.layout = layout;
@@ -36,7 +37,7 @@ final class VariablePart implements GroupPart {
         matrices = feature.isVariableLength()
                 ? new ElementMatrix[0]
                 : new ElementMatrix[] {new ElementMatrix(feature.type().getByteWidth(), 0, feature.getElementCount())};
-        vectorAddresses = new long[matrices.length * ColumnTile.MAX_ROW_COUNT];
+        vectorAddresses = new long[matrices.length * Long.SIZE];
     }
 
     @Override
@@ -64,29 +65,39 @@ final class VariablePart implements GroupPart {
     }
 
     @Override
-    public void loadColumns(long[] cursors, int rowCount) {
+    public void startTile() {
+        valueCount = 0;
+    }
+
+    @Override
+    public void loadBlock(long[] cursors, int firstRow, int rowCount) {
         int widthShift = Integer.numberOfTrailingZeros(feature.type().getByteWidth());
-        int valueCount = 0;
+        int count = 0;
         long presence = 0;
         for (int row = 0; row < rowCount; row++) {
             int size = ALL.get(INT, cursors[row]);
             long address = cursors[row] + Integer.BYTES;
             cursors[row] = address + Math.max(size, 0);
+            // There is no branch on null, whose entry the next value overwrites.
             if (matrices.length == 0) {
-                tile.setList(featureIndex, valueCount, address, size >>> widthShift);
+                tile.setList(featureIndex, valueCount + count, address, size >>> widthShift);
             } else {
-                vectorAddresses[valueCount] = address;
+                vectorAddresses[count] = address;
             }
-            // Without a branch on null, whose entry the next value overwrites.
             int present = ~size >>> (Integer.SIZE - 1);
-            valueCount += present;
-            presence = (presence & ((1L << row) - 1)) | ((long) present << row);
-            ALL.set(LONG, presenceAddress + (row >>> 6) * (long) Long.BYTES, presence);
+            count += present;
+            presence |= (long) present << row;
         }
+        ALL.set(LONG, presenceAddress + firstRow / Byte.SIZE, presence);
+        if (matrices.length > 0 && count > 0) {
+            transposer.transposeRows(vectorAddresses, count, matrices, valueCount);
+        }
+        valueCount += count;
+    }
+
+    @Override
+    public void finishTile(int rowCount) {
         tile.setValueCount(featureIndex, valueCount);
-        if (matrices.length > 0) {
-            transposer.transposeRows(vectorAddresses, valueCount, matrices);
-        }
     }
 
     private int getLengthSize() {
