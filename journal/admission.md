@@ -105,3 +105,19 @@ are still refusals.** There, every leaf is over 60 ms late at once and ever late
 
 With overload and the recorded delays together, most seconds complete 85 to 100% of the capacity. In the recording's worst seconds a
 saturated link still falls to 60%, as it did before, because the delays of all leaves then count as its queue.
+
+## The root's own link
+
+On separate machines the standing queue missed the most important overload. Two roots with cold leaves needed 2 to 4 MB per request at 200 per
+second each, on links of 250 to 450 MB/s. For 75 s, 8 to 20 MB stood in each root's send queues, against 0.5 to 2 MB when healthy. Responses
+reached the client 200 to 1,200 ms after the root had finished them, 21% were late, and only 3.7% were refused. The hosts were contended
+during that run. The simulated link loses no packets, so it had shown none of this: on the real one some connection of each partition is always
+quick.
+
+`LinkBacklog` bounds the unanswered bytes instead. Time alone cannot tell a full link from a slow machine, so the limit comes from the highest
+recent delivery rate, with a floor in bytes. The check is after the fetch, since the requests that are fetching would add about 10 MB to a
+backlog that was checked at admission. The kernel's own count (`SIOCOUTQ`) was not tried for leaves: with large packets a frame is one segment,
+whose acknowledgement can wait for the answer.
+
+A limit remains: leaves that are usually more than 20 ms slower than their quickest answer look like a full link, if the root sends them over
+250 MB/s.

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses the excess under overload, so that the other requests finish in time. Thread-safe.
  *
- * <p>A {@link QueueMonitor} watches each stage: the root's lanes, the store, each partition and whole responses. The root's own
- * link is part of the partitions' stages. Overload begins when a stage has a standing queue, which makes it a bottleneck.
+ * <p>A {@link QueueMonitor} watches each stage: the root's lanes, the store, each partition and whole responses. Overload
+ * begins when a stage has a standing queue, which makes it a bottleneck. A {@link LinkBacklog} refuses independently of that.
  *
  * <p>Under overload, a limit applies to the total cost of the requests in progress. By Little's law, changing it by the
  * throughput times some duration changes the queueing delay by that duration, so each window moves the bottlenecks' longest
@@ -38,6 +38,7 @@ public final class AdmissionController {
 
     private final LongSupplier clock;
     private final RowMemory rowMemory;
+    private final LinkBacklog linkBacklog;
     private final QueueMonitor laneQueue = new QueueMonitor(/* measuresWait= */ true);
     private final QueueMonitor storeQueue = new QueueMonitor(/* measuresWait= */ false);
     private final QueueMonitor responseQueue = new QueueMonitor(/* measuresWait= */ false);
@@ -69,6 +70,7 @@ public final class AdmissionController {
     public AdmissionController(LongSupplier clock, MemoryBudget rowBudget) {
         this.clock = clock;
         rowMemory = new RowMemory(rowBudget);
+        linkBacklog = new LinkBacklog(clock.getAsLong());
         window = new ResponseWindow(clock.getAsLong());
     }
 
@@ -86,6 +88,15 @@ public final class AdmissionController {
     /** Returns the monitor for the time until the store has answered all of a request's lookups. */
     public QueueMonitor getStoreQueue() {
         return storeQueue;
+    }
+
+    public LinkBacklog getLinkBacklog() {
+        return linkBacklog;
+    }
+
+    /** Whether the root has the capacity to repeat frames. */
+    public boolean allowsHedges() {
+        return !isOverloaded() && !linkBacklog.isCongested(getNanoTime());
     }
 
     public synchronized boolean isOverloaded() {
@@ -111,11 +122,16 @@ public final class AdmissionController {
         return true;
     }
 
+    /** Ends a request whose latency says nothing about queues. */
+    synchronized void cancelRequest(RequestPermit.Share share) {
+        activeCount--;
+        activeCost -= share.cost();
+    }
+
     /** A request that is not {@code complete} may have waited for a timeout, which says nothing about queues. */
     synchronized void finishRequest(RequestPermit.Share share, long laneWaitNanos, boolean complete) {
         long nowNanos = getNanoTime();
-        activeCount--;
-        activeCost -= share.cost();
+        cancelRequest(share);
         if (share.hasSlowUpload()) {
             return;
         }

@@ -110,6 +110,16 @@ public final class RequestPermit implements Permit {
         rowMemory.reserveRows(rowSize, requireNonNull(share).memory, user, candidates, share.partitionCount);
     }
 
+    /** Call just before the request sends its first frames. Throws {@link Code#RESOURCE_EXHAUSTED} if the link is congested. */
+    public synchronized void acquireLink() {
+        if (!controller.getLinkBacklog().tryAdmit(requireNonNull(share).timeoutNanos, controller.getNanoTime())) {
+            share.memory.close();
+            controller.cancelRequest(share);
+            share = null;
+            throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "the root's network link is overloaded; retry later");
+        }
+    }
+
     /** Ends the engine's use of the permit. {@code complete} tells that the store and every partition answered in time. */
     public synchronized void finishScoring(boolean complete) {
         isComplete = complete;

@@ -177,8 +177,8 @@ final class FanOut implements PartitionCall.Listener {
         if (isDelayShared(checkNanos)) {
             return;
         }
-        boolean overloaded = context.admission().isOverloaded();
-        calls.forEach(call -> call.hedgeIfLate(checkNanos, input.responseDueNanos() - startNanos, overloaded));
+        boolean allowsHedge = context.admission().allowsHedges();
+        calls.forEach(call -> call.hedgeIfLate(checkNanos, input.responseDueNanos() - startNanos, allowsHedge));
     }
 
     /**

@@ -94,8 +94,8 @@ final class PartitionCall implements Attempt.Listener {
         }
     }
 
-    /** {@code timeoutNanos} is the time that the fan-out had at its start. An {@code overloaded} root only fails over. */
-    void hedgeIfLate(long nowNanos, long timeoutNanos, boolean overloaded) {
+    /** {@code timeoutNanos} is the time that the fan-out had at its start. A failover does not need {@code allowsHedge}. */
+    void hedgeIfLate(long nowNanos, long timeoutNanos, boolean allowsHedge) {
         Attempt latest = done ? null : findLatestPendingAttempt();
         if (latest == null || !latest.isAwaitingAnswer()) {
             return;
@@ -108,7 +108,7 @@ final class PartitionCall implements Attempt.Listener {
         long delayNanos = policy.getDelayNanos(other.getDetector().estimateLatencyNanos(nowNanos), timeoutNanos);
         if (latest.getConnection().getDetector().isSuspected(nowNanos, timeoutNanos)) {
             startAttempt(other, AttemptKind.FAILOVER);
-        } else if (!overloaded && nowNanos - latest.getLatestFrame().sentNanos() >= delayNanos) {
+        } else if (allowsHedge && nowNanos - latest.getLatestFrame().sentNanos() >= delayNanos) {
             startAttempt(other, AttemptKind.HEDGE);
         }
     }

@@ -11,6 +11,7 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.Projector;
 import io.trimfan.reuse.root.ReuseEncoder;
 import io.trimfan.root.admission.AdmissionController;
+import io.trimfan.root.admission.LinkBacklog;
 import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.fetch.RowCache;
@@ -71,6 +72,8 @@ public final class ScoringEngine implements ScoringService {
                 new AdmissionController(clock, RootMemory.createRowBudget(settings.cacheBytes())),
                 new RootMetrics(meterRegistry));
         meterRegistry.gauge("trimfan.root.concurrency.limit", context.admission(), AdmissionController::getLimit);
+        meterRegistry.gauge(
+                "trimfan.root.link.backlog.bytes", context.admission().getLinkBacklog(), LinkBacklog::getBacklogBytes);
         SplittableRandom seeds = new SplittableRandom(settings.seed());
         for (LaneRuntime runtime : runtimes) {
             RandomGenerator random = seeds.split();

@@ -112,6 +112,9 @@ final class ScoringRequest implements FanOut.Listener {
                         fetchError = candidates.describeFailure();
                     }
                     permit.reserveRows(userRows, candidateRows);
+                    if (restartCount == 0) {
+                        permit.acquireLink();
+                    }
                     if (permit.hasLargeRows(query, context.view().getCatalog())) {
                         lane.load().markBusy(responseDueNanos);
                     }

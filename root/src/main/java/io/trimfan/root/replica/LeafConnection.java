@@ -55,6 +55,7 @@ public final class LeafConnection implements LinkListener {
     private final QueueMonitor queue;
     private final PendingRequests pendingRequests = new PendingRequests();
     private final FailureDetector detector;
+    private final UnansweredBytes unansweredBytes;
     private @Nullable Link link;
     private @Nullable Announcement announcement;
     private @Nullable Announcement standbyVersion;
@@ -76,6 +77,7 @@ public final class LeafConnection implements LinkListener {
         byteBudget = context.view().getByteBudget(identity.leafId(), context.laneCount());
         handshake = new Handshake(identity);
         queue = context.admission().getPartitionQueue(identity.partition());
+        unansweredBytes = new UnansweredBytes(context.admission().getLinkBacklog());
         long nowNanos = context.scheduler().getNanoTime();
         detector = new FailureDetector(nowNanos);
         // The first announcement answers the handshake.
@@ -110,7 +112,10 @@ public final class LeafConnection implements LinkListener {
             ScoreRequest request, Signature payloadSignature, @Nullable SentRows sentRows, AttemptListener listener) {
         int frameLength = requireNonNull(link).send(request);
         detector.recordRequest(request.sentNanos());
-        pendingRequests.addEntry(new PendingRequests.Entry(request, payloadSignature, sentRows), listener);
+        if (!isLocal()) {
+            unansweredBytes.recordSend(frameLength, request.sentNanos());
+        }
+        pendingRequests.addEntry(new PendingRequests.Entry(request, frameLength, payloadSignature, sentRows), listener);
         return frameLength;
     }
 
@@ -165,6 +170,7 @@ public final class LeafConnection implements LinkListener {
         if (suspected && !wasSuspected) {
             context.metrics().recordEjection();
         }
+        unansweredBytes.setCounted(detector.getSilenceNanos(nowNanos) <= UnansweredBytes.MAX_SILENCE_NANOS, nowNanos);
         long intervalNanos = slow ? SLOW_HEARTBEAT_INTERVAL_NANOS : HEARTBEAT_INTERVAL_NANOS;
         if (detector.getSilenceNanos(nowNanos) > SILENCE_TIMEOUT_NANOS) {
             close(new IOException("no answer for %d s".formatted(NANOSECONDS.toSeconds(SILENCE_TIMEOUT_NANOS))));
@@ -247,6 +253,7 @@ public final class LeafConnection implements LinkListener {
             return;
         }
         closed = true;
+        unansweredBytes.setCounted(false, context.scheduler().getNanoTime());
         replaceAnnouncement(null);
         replaceStandby(null);
         if (cause instanceof ProtocolException) {
@@ -288,6 +295,9 @@ public final class LeafConnection implements LinkListener {
     private void handleAnswer(Message.Answer answer, long nowNanos) {
         PendingRequests.Entry request = pendingRequests.getOldest(answer.requestId());
         detector.recordAnswer(request.sentNanos, nowNanos);
+        if (!isLocal()) {
+            unansweredBytes.recordAnswer(request.frameLength, request.sentNanos, nowNanos);
+        }
         switch (answer) {
             case ScoreReply reply -> handleReply(reply, request, nowNanos);
             case Message.MissingRows missing -> handleMissingRows(missing, request);

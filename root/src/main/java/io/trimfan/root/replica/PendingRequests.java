@@ -20,6 +20,7 @@ final class PendingRequests {
     static final class Entry {
         final long requestId;
         final int rowCount;
+        final int frameLength;
         final long sentNanos;
         final long expiryNanos;
         final Signature signature;
@@ -28,9 +29,10 @@ final class PendingRequests {
         @Nullable
         AttemptListener listener;
 
-        Entry(ScoreRequest request, Signature signature, @Nullable SentRows sentRows) {
+        Entry(ScoreRequest request, int frameLength, Signature signature, @Nullable SentRows sentRows) {
             requestId = request.requestId();
             rowCount = request.rowCount();
+            this.frameLength = frameLength;
             sentNanos = request.sentNanos();
             expiryNanos = sentNanos + MICROSECONDS.toNanos(request.timeoutMicros());
             this.signature = signature;

@@ -185,6 +185,19 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void congestedLinkRefusesRequestsAndHedgesButIsNotOverload() {
+        RequestPermit permit = startRequest();
+        controller.getLinkBacklog().addBytes(20_000_000, nowNanos);
+        nowNanos += LinkBacklog.MIN_EXCESS_NANOS;
+
+        assertThatThrownBy(permit::acquireLink).hasMessageContaining("network link");
+        assertThat(controller.allowsHedges()).isFalse();
+        assertThat(controller.isOverloaded()).isFalse();
+        assertThat(Stream.generate(this::startRequest).limit(AdmissionController.MAX_REQUEST_COUNT))
+                .doesNotContainNull();
+    }
+
+    @Test
     void shortBurstIsNotRefused() {
         assertThat(offerLoad(80_000, 1).refusedCount).isZero();
         assertThat(offerLoad(800, 2000).refusedCount).isZero();

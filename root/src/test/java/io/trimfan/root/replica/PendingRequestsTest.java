@@ -71,6 +71,7 @@ class PendingRequestsTest {
 
     private void addEntry(long requestId, AttemptListener listener) {
         requests.addEntry(
-                new PendingRequests.Entry(LaneFixture.createRequest(requestId), LaneFixture.SIGNATURE, null), listener);
+                new PendingRequests.Entry(LaneFixture.createRequest(requestId), 100, LaneFixture.SIGNATURE, null),
+                listener);
     }
 }

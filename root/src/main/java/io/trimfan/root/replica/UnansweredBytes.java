@@ -1,0 +1,46 @@
+package io.trimfan.root.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.trimfan.root.admission.LinkBacklog;
+
+/** One connection's share of the root's {@link LinkBacklog}. Only the lane's thread accesses it. */
+final class UnansweredBytes {
+    /** The frames of a leaf that is silent for longer are not waiting for the root's link. */
+    static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(100);
+
+    private final LinkBacklog backlog;
+    private long byteCount;
+    private long minLatencyNanos = Long.MAX_VALUE;
+    private boolean counted = true;
+
+    UnansweredBytes(LinkBacklog backlog) {
+        this.backlog = backlog;
+    }
+
+    void recordSend(int frameLength, long nowNanos) {
+        backlog.recordSend(frameLength);
+        addBytes(frameLength, nowNanos);
+    }
+
+    void recordAnswer(int frameLength, long sentNanos, long nowNanos) {
+        minLatencyNanos = Math.min(minLatencyNanos, nowNanos - sentNanos);
+        backlog.recordDelivery(frameLength, minLatencyNanos, nowNanos);
+        addBytes(-frameLength, nowNanos);
+    }
+
+    /** Adds this connection's bytes to the backlog, or removes them. */
+    void setCounted(boolean newCounted, long nowNanos) {
+        if (newCounted != counted) {
+            counted = newCounted;
+            backlog.addBytes(counted ? byteCount : -byteCount, nowNanos);
+        }
+    }
+
+    private void addBytes(int addedCount, long nowNanos) {
+        byteCount += addedCount;
+        if (counted) {
+            backlog.addBytes(addedCount, nowNanos);
+        }
+    }
+}
