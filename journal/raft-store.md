@@ -83,3 +83,8 @@ in one process, a million new rows went in at 84,000 to 87,000 per second, and r
   bound on staleness, so a shard now refuses writes while a majority is nearly full.
 - Peer frames had no checksum. Ratis computes its own only when it writes the log, so a bit flipped in transit would have stayed.
 - Each killed node left a copy of RocksDB's library in the temporary directory. It is now deleted as soon as it is loaded.
+
+The store check found a listener that could never join, after another had died while joining. Ratis applies its staging timeout only
+when the joining member responds or the leader has no event for 900 ms, and the empty entry every 500 ms prevents the second. So one
+dead listener blocked every change of the members, including the replacement of a voter, until the leader changed. The leader now
+triggers that check itself.

@@ -118,6 +118,16 @@ final class ReplicationTest {
         assertThat(readRevisions(store.getReplica(leader), ROW_COUNT)).containsExactly(1L);
     }
 
+    @Test
+    void aListenerThatFailsWhileItJoinsDoesNotBlockTheNext() throws IOException {
+        store.startAll();
+        store.interruptJoin(4);
+
+        store.startNodes(5);
+
+        store.awaitStatus(5, status -> status.writable() && status.role() == RaftRole.LISTENER);
+    }
+
     private void replaceVoter(int oldId, int newId) {
         await().atMost(TestStore.TIMEOUT)
                 .ignoreExceptions()

@@ -89,7 +89,7 @@ public final class TestStore implements AutoCloseable {
     StoreNodeOptions getOptions(int nodeId) {
         StoreMember self = members.computeIfAbsent(nodeId, _ -> StoreMember.parse(nodeId, 0, allocateAddress(), false));
         return new StoreNodeOptions(
-                self, founders, getDirectory(nodeId), self.host(), credentials, 1 << 20, snapshotBytes, voteGuard);
+                self, founders, getDirectory(nodeId), "127.0.0.1", credentials, 1 << 20, snapshotBytes, voteGuard);
     }
 
     /** Starts the founders, and waits until they can write. */
@@ -106,6 +106,20 @@ public final class TestStore implements AutoCloseable {
                     nodeId,
                     new StoreNode(getOptions(nodeId), _ -> freeBytesByNodeId.getOrDefault(nodeId, Long.MAX_VALUE)));
         }
+    }
+
+    /** Starts a listener that the others cannot reach, and stops it once the leader has tried to add it. */
+    void interruptJoin(int nodeId) throws IOException {
+        StoreMember advertised =
+                StoreMember.parse(nodeId, 0, allocateAddress().replace("127.0.0.1", "127.0.0.2"), false);
+        members.put(nodeId, advertised);
+        try (ServerSocket peerPort =
+                new ServerSocket(advertised.peerPort(), 1, InetAddress.getByName(advertised.host()))) {
+            peerPort.setSoTimeout((int) TIMEOUT.toMillis());
+            startNodes(nodeId);
+            peerPort.accept().close();
+        }
+        stopNodes(nodeId);
     }
 
     public void stopNodes(int... nodeIds) {

@@ -155,6 +155,7 @@ public final class RaftReplica implements AutoCloseable {
             throw new IOException("this node has become a listener");
         }
         sender.sendHeartbeats();
+        sender.checkJoiningMembers();
         handover.checkDisk();
         membership.removeUnresponsiveListeners();
         snapshots.takeSnapshotIfDue();

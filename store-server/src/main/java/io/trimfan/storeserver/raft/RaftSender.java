@@ -165,6 +165,18 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
                 .forEach(FollowerInfo::updateLastRpcResponseTime);
     }
 
+    /**
+     * Makes Ratis check the progress of the members that are joining. It does so only when one of them responds or the
+     * log is idle, which it never is, so one that has failed would block every later change of the members.
+     */
+    void checkJoiningMembers() {
+        for (LogAppender appender : appendersByNodeId.values()) {
+            if (appender.isRunning() && appender.getLeaderState().isFollowerBootstrapping(appender.getFollower())) {
+                appender.getLeaderState().onFollowerSuccessAppendEntries(appender.getFollower());
+            }
+        }
+    }
+
     Duration getTimeSinceSnapshotChunk() {
         return Duration.ofNanos(System.nanoTime() - lastChunkNanos);
     }
