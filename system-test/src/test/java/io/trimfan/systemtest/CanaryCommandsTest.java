@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.node.Role;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +27,20 @@ class CanaryCommandsTest {
         SampleData.deployModel(cluster);
         publishVersion("without-age", """
                 {"feature":"ctr","weight":4}""");
+        publishVersion("identical", """
+                {"feature":"age","weight":1},{"feature":"ctr","weight":2}""");
+        cluster.runCommand("catalog", "apply", cluster.writeFile("added.json", """
+                {"features":[{"name":"dwell","scope":"candidate","type":"float32","group":"added"}]}"""));
+        publishVersion("not-backfilled", """
+                {"feature":"dwell","weight":1}""");
+        // Times vary too much on a busy machine. The simulation tests their limits.
+        cluster.runCommand(
+                "rollout",
+                "thresholds",
+                "click",
+                "--set=min_requests=50",
+                "--set=latency_tolerance_ms=10000",
+                "--set=scoring_time_tolerance_ms=10000");
     }
 
     @AfterEach
@@ -68,11 +84,141 @@ class CanaryCommandsTest {
     }
 
     @Test
+    void failedCanaryIsPromotedOnlyWithForce() {
+        startCanary("not-backfilled", "--percent=50");
+        Cli.Result empty = cluster.tryCommand("rollout", "analyze", "click");
+        assertThat(empty.exitCode()).isEqualTo(3);
+        assertThat(empty.stdout()).contains("Verdict: inconclusive", "the canary has had 0 requests");
+
+        Cli.Result failed = waitForVerdict("fail");
+        assertThat(failed.exitCode()).isEqualTo(1);
+        assertThat(failed.parseJson().at("/reasons/0").asText()).startsWith("unscored_share is 1 against");
+        cluster.tryCommand("rollout", "promote", "click").assertFailure("'fail'", "unscored_share", "--force");
+        assertThat(cluster.runCommand("rollout", "promote", "click", "--force").stdout())
+                .contains("version not-backfilled");
+    }
+
+    @Test
+    void analysisCountsEveryRootSinceCanaryBegan() {
+        startCanary("identical", "--user-percent=50");
+        waitForVerdict("pass").assertSuccess();
+        long initialCount = countAnalyzedRequests();
+        sendRequests(0);
+        assertThat(countAnalyzedRequests() - initialCount).isEqualTo(100);
+
+        cluster.runCommand("rollout", "rollback", "click");
+        startCanary("identical", "--user-percent=50");
+        assertThat(countAnalyzedRequests()).isZero();
+        assertThat(cluster.readMetric(
+                        "r0", "trimfan_root_leaf_latency_seconds_bucket", "version=\"identical\"", "le=\"+Inf\""))
+                .isPositive()
+                .isEqualTo(cluster.readMetric(
+                        "r0", "trimfan_root_sampled_scores_total", "version=\"identical\"", "le=\"+Inf\""));
+    }
+
+    @Test
+    void shadowIsComparedAndNeverReturned() {
+        cluster.runCommand("rollout", "start", "click", "--version=without-age", "--user-percent=100", "--shadow");
+        JsonNode analysis = waitForVerdict("fail").parseJson();
+        assertUserVersions(0);
+
+        assertThat(analysis.get("pair_count").asInt()).isPositive();
+        assertThat(analysis.get("reasons")).singleElement().asString().contains("score_distance");
+        assertThat(analysis.get("checks"))
+                .filteredOn(check -> List.of("rank_correlation", "top_k_overlap")
+                        .contains(check.get("name").asText()))
+                .extracting(check -> check.get("canary").asDouble())
+                .containsExactly(1.0, 1.0);
+    }
+
+    @Test
+    void runRollsBackBrokenVersion() {
+        runRollout("not-backfilled").assertFailure("was rolled back", "unscored_share");
+        assertThat(cluster.runCommand("rollout", "history", "click")
+                        .stdout()
+                        .lines()
+                        .toList()
+                        .getLast())
+                .contains("rollback", "unscored_share");
+    }
+
+    @Test
+    void runStopsWithoutTrafficThenResumesAndPromotes() {
+        cluster.tryCommand(
+                        "rollout",
+                        "run",
+                        "click",
+                        "--version=identical",
+                        "--steps=30",
+                        "--step-duration=0",
+                        "--step-timeout=0")
+                .assertFailure("inconclusive", "keeps running");
+
+        assertThat(runRollout("identical").assertSuccess().stdout())
+                .contains("serves 30.0%", "serves 50.0%", "Stable: click version identical")
+                .doesNotContain("serves 10.0%");
+        runRollout("identical").assertSuccess();
+    }
+
+    @Test
+    void invalidThresholdsAndStepsAreRefused() {
+        cluster.tryCommand("rollout", "thresholds", "click", "--set=max_latency=2")
+                .assertFailure("does not exist", "max_latency_ratio");
+        cluster.tryCommand("rollout", "thresholds", "click", "--set=max_score_distance=2")
+                .assertFailure("between");
+        cluster.tryCommand("rollout", "run", "click", "--version=identical", "--steps=10,5")
+                .assertFailure("must ascend");
+        cluster.tryCommand("rollout", "analyze", "click").assertFailure("has no canary");
+    }
+
+    @Test
     void invalidShareIsRefused() {
         cluster.tryCommand("rollout", "start", "click", "--version=without-age", "--user-percent=0")
                 .assertFailure("must be above 0");
         cluster.tryCommand("rollout", "start", "click", "--version=without-age", "--user-percent=5", "--percent=5")
                 .assertFailure("mutually exclusive");
+    }
+
+    private static Cli.Result runRollout(String version) {
+        CompletableFuture<Cli.Result> result = CompletableFuture.supplyAsync(() -> cluster.tryCommand(
+                "rollout",
+                "run",
+                "click",
+                "--version",
+                version,
+                "--steps=10,30,50",
+                "--step-duration=0",
+                "--step-timeout=60s",
+                "--force"));
+        for (int round = 0; !result.isDone(); round++) {
+            sendRequests(round);
+        }
+        return result.join();
+    }
+
+    private static Cli.Result waitForVerdict(String verdict) {
+        AtomicInteger round = new AtomicInteger();
+        return await().atMost(TestCluster.TIMEOUT)
+                .until(
+                        () -> {
+                            sendRequests(round.getAndIncrement());
+                            return cluster.tryCommand("rollout", "analyze", "click", "--json");
+                        },
+                        result -> result.parseJson().get("verdict").asText().equals(verdict));
+    }
+
+    private static long countAnalyzedRequests() {
+        JsonNode analysis =
+                cluster.tryCommand("rollout", "analyze", "click", "--json").parseJson();
+        return analysis.at("/stable/request_count").asLong()
+                + analysis.at("/canary/request_count").asLong();
+    }
+
+    /** Sends requests for 100 users, which differ between rounds. */
+    private static void sendRequests(int round) {
+        for (int index = 0; index < 100; index++) {
+            scoreUser(ROOTS.get(index % ROOTS.size()), 100L * round + index);
+        }
     }
 
     private static void waitForUserVersions(double percent) {

@@ -32,6 +32,11 @@ public final class OutputOption {
         return command.commandLine().getOut();
     }
 
+    /** Returns where progress goes, which with {@code --json} is stderr. */
+    public PrintWriter getProgressWriter() {
+        return new PrintWriter(json ? command.commandLine().getErr() : getWriter(), /* autoFlush= */ true);
+    }
+
     /** Prints {@code result} as JSON with {@code --json}, and otherwise runs {@code textPrinter}. */
     public void printResult(Object result, Runnable textPrinter) {
         if (json) {

@@ -2,17 +2,27 @@ package io.trimfan.cli.rollout;
 
 import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.canary.Verdict;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.RolloutAdmin;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "promote", description = "Make the canary version stable on every leaf.")
 final class PromoteCommand implements Runnable {
     @Parameters(index = "0", paramLabel = "NAME", description = "The name of the model.")
     private String model;
+
+    @Option(
+            names = "--force",
+            description = "Promote without the canary's verdict, which otherwise must not be 'fail'.")
+    private boolean force;
 
     @Mixin
     private ReasonOption reason;
@@ -29,8 +39,32 @@ final class PromoteCommand implements Runnable {
     @Override
     public void run() {
         try (RegistryClient client = cluster.connectRegistry()) {
-            Deployment deployment = new RolloutAdmin(client).promoteCanary(model, reason.createRequest());
-            wait.reportChange(client, DeploymentChange.of(deployment), output);
+            RolloutAdmin admin = new RolloutAdmin(client);
+            DeploymentChange change = force || admin.getDeployment(model).canary() == null
+                    ? DeploymentChange.of(admin.promoteCanary(model, reason.createRequest()))
+                    : promoteUnlessFailed(client, admin);
+            wait.reportChange(client, change, output);
         }
+    }
+
+    private DeploymentChange promoteUnlessFailed(RegistryClient client, RolloutAdmin admin) {
+        CanaryAnalysis result =
+                CanaryAnalysis.fetchAnalysis(client, cluster.readClusterFile().loadCredentials(), model);
+        Verdict verdict = result.analysis().verdict();
+        if (verdict == Verdict.FAIL) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "the verdict on version '%s' is 'fail': %s. Roll back, change the limit with 'rollout thresholds', or pass --force",
+                    result.trial().version(),
+                    result.describeReasons());
+        }
+        Deployment promoted = admin.updateCanary(
+                model, result.trial(), deployment -> deployment.promoteCanary(reason.createRequest()));
+        return DeploymentChange.of(promoted)
+                .addWarnings(
+                        verdict == Verdict.PASS
+                                ? List.of()
+                                : List.of("the verdict was 'inconclusive': " + result.describeReasons()))
+                .addWarnings(result.warnings());
     }
 }

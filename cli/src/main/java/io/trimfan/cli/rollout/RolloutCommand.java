@@ -8,6 +8,9 @@ import picocli.CommandLine.Command;
         description = "Try a version on some users or leaves, then promote it or roll it back.",
         subcommands = {
             StartCommand.class,
+            AnalyzeCommand.class,
+            RunCommand.class,
+            ThresholdsCommand.class,
             PromoteCommand.class,
             RollbackCommand.class,
             StatusCommand.class,

@@ -1,5 +1,6 @@
 package io.trimfan.cli.rollout;
 
+import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.trimfan.cli.option.ClusterOption;
@@ -43,6 +44,12 @@ final class StartCommand implements Runnable {
     @ArgGroup(multiplicity = "1")
     private Share share = new Share();
 
+    @Option(
+            names = "--shadow",
+            description =
+                    "With --user-percent: those users keep the stable version's scores, and the canary's are only compared with them.")
+    private boolean shadow;
+
     @Mixin
     private PreflightOptions preflight;
 
@@ -60,6 +67,9 @@ final class StartCommand implements Runnable {
 
     @Override
     public void run() {
+        if (shadow && share.userPercent == null) {
+            throw invalidArgument("--shadow needs --user-percent in place of --percent");
+        }
         try (RegistryClient client = cluster.connectRegistry()) {
             var change = preflight.applyChange(
                     cluster.readClusterFile(), client, new ModelVersion(model, version), this::startCanary);
@@ -71,7 +81,8 @@ final class StartCommand implements Runnable {
         if (share.leafPercent != null) {
             return admin.startCanary(model, version, share.leafPercent, reason.createRequest());
         }
-        Canary canary = Canary.selectUsers(version, requireNonNull(share.userPercent), Canary.Mode.USERS);
+        Canary canary = Canary.selectUsers(
+                version, requireNonNull(share.userPercent), shadow ? Canary.Mode.SHADOW : Canary.Mode.USERS);
         return admin.startUserCanary(model, canary, reason.createRequest());
     }
 

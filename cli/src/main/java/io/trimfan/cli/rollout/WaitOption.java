@@ -29,6 +29,10 @@ public final class WaitOption {
             description = "How long to wait for the leaves. Default: ${DEFAULT-VALUE}.")
     private Duration timeout;
 
+    Duration getTimeout() {
+        return timeout;
+    }
+
     /** Prints {@code change}, and throws unless every leaf confirms it within the timeout. */
     public void reportChange(RegistryClient client, DeploymentChange change, OutputOption output) {
         try {

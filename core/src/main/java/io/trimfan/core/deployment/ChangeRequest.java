@@ -2,6 +2,7 @@ package io.trimfan.core.deployment;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.time.Instant;
 
@@ -33,5 +34,10 @@ public record ChangeRequest(String user, String reason, Instant startTime, Insta
 
     public ChangeRequest withTime(Instant newTime) {
         return new ChangeRequest(user, reason, startTime, newTime);
+    }
+
+    /** Shortens {@code newReason} to the limit. */
+    public ChangeRequest withReason(String newReason) {
+        return new ChangeRequest(user, Ascii.truncate(newReason, MAX_TEXT_LENGTH, "..."), startTime, time);
     }
 }

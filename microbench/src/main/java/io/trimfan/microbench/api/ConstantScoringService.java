@@ -1,6 +1,7 @@
 package io.trimfan.microbench.api;
 
 import com.google.common.primitives.Floats;
+import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.feature.Feature;
@@ -118,6 +119,11 @@ final class ConstantScoringService implements ScoringService {
     @Override
     public boolean isReady() {
         return true;
+    }
+
+    @Override
+    public List<CanaryReport> getCanaryReports() {
+        return List.of();
     }
 
     @Override

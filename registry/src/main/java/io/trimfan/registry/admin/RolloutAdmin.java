@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.canary.Threshold;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
@@ -18,10 +19,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Deployments, canaries and rollbacks. A change is durable on return; leaves follow it asynchronously. */
@@ -137,6 +141,34 @@ public final class RolloutAdmin {
 
     public Deployment promoteCanary(String model, ChangeRequest request) {
         return updateDeployment(model, (_, deployment) -> deployment.promoteCanary(request));
+    }
+
+    /** Applies {@code transition} only if {@code expected} is still running, so that a verdict never acts on another canary. */
+    public Deployment updateCanary(String model, Canary expected, UnaryOperator<Deployment> transition) {
+        return updateDeployment(model, (_, deployment) -> {
+            checkSameCanary(model, expected, deployment.canary());
+            return transition.apply(deployment);
+        });
+    }
+
+    public static void checkSameCanary(String model, Canary expected, @Nullable Canary actual) {
+        if (!expected.isSameTrial(actual)) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "the canary of version '%s' has ended or been replaced meanwhile; see 'rollout history %s'",
+                    expected.version(),
+                    model);
+        }
+    }
+
+    /** Applies {@code changes} to the model's thresholds, or with {@code reset} to the defaults. */
+    public Deployment changeThresholds(String model, Map<String, Double> changes, boolean reset) {
+        changes.forEach(Threshold::checkValue);
+        return updateDeployment(model, (_, deployment) -> {
+            Map<String, Double> thresholds = new HashMap<>(reset ? Map.of() : deployment.thresholds());
+            thresholds.putAll(changes);
+            return deployment.changeThresholds(thresholds);
+        });
     }
 
     /** Ends the canary, and returns to {@code targetVersion} if that is not null. */

@@ -20,6 +20,7 @@ import io.trimfan.api.v1.FeaturesGrpc;
 import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.Role;
 import io.trimfan.root.api.call.ApiError;
@@ -62,11 +63,19 @@ record OperatorRoutes(
         addJsonRoute(builder, "/v1/status", service::getStatus);
         addJsonRoute(builder, "/v1/overview", () -> Overview.of(service.getStatus(), traffic.summarizeTraffic()));
         addJsonRoute(builder, "/v1/inline-features", () -> inlineFeatures.listNames(System.nanoTime()));
+        addJsonRoute(builder, "/v1/canaries", this::listCanaryReports);
         addPageAsset(builder, "/", "status.html", MediaType.HTML_UTF_8);
         addPageAsset(builder, "/status.css", "status.css", MediaType.CSS_UTF_8);
         for (String script : List.of("status.js", "elements.js", "tiles.js", "models.js")) {
             addPageAsset(builder, "/" + script, script, MediaType.TEXT_JAVASCRIPT_UTF_8);
         }
+    }
+
+    private CanaryReport.Document listCanaryReports() {
+        String model = ServiceRequestContext.current().queryParam("model");
+        return new CanaryReport.Document(service.getCanaryReports().stream()
+                .filter(report -> model == null || model.equals(report.model()))
+                .toList());
     }
 
     private void addJsonRoute(ServerBuilder builder, String path, Supplier<Object> document) {

@@ -1,6 +1,8 @@
 package io.trimfan.root.canary;
 
-import io.trimfan.core.deployment.Canary;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.deployment.Deployment;
 import java.util.HashMap;
 import java.util.List;
@@ -8,27 +10,32 @@ import java.util.Map;
 
 /** The canaries that a root knows of. Thread-safe: the request path reads an immutable map without a lock. */
 public final class RunningCanaries {
-    private volatile Map<String, Canary> canaryByModel = Map.of();
+    private volatile Map<String, RunningCanary> canaryByModel = Map.of();
 
     public synchronized void updateDeployments(List<Deployment> deployments) {
-        Map<String, Canary> updated = new HashMap<>();
+        ImmutableMap.Builder<String, RunningCanary> updated = ImmutableMap.builder();
         for (Deployment deployment : deployments) {
+            String model = deployment.model();
             if (deployment.canary() != null) {
-                updated.put(deployment.model(), deployment.canary());
+                updated.put(
+                        model,
+                        RunningCanary.of(
+                                model, deployment.stableVersion(), deployment.canary(), canaryByModel.get(model)));
             }
         }
-        canaryByModel = Map.copyOf(updated);
+        canaryByModel = updated.buildOrThrow();
     }
 
-    /** Returns one request's part in each canary, by model. */
-    public Map<String, CanaryAssignment> assignRequest(long userId) {
-        Map<String, Canary> canaries = canaryByModel;
-        if (canaries.isEmpty()) {
-            return Map.of();
-        }
-        Map<String, CanaryAssignment> assignments = new HashMap<>();
-        canaries.forEach((model, canary) ->
-                assignments.put(model, new CanaryAssignment(canary, Canary.hashUser(model, userId))));
-        return assignments;
+    /** Returns one request's part in each canary, by model. {@code requestId} must be random. */
+    public Map<String, CanaryAssignment> assignRequest(long userId, long requestId) {
+        Map<String, RunningCanary> canaries = canaryByModel;
+        return canaries.isEmpty()
+                ? Map.of()
+                : new HashMap<>(
+                        Maps.transformValues(canaries, canary -> new CanaryAssignment(canary, userId, requestId)));
+    }
+
+    public List<CanaryReport> createReports() {
+        return canaryByModel.values().stream().map(RunningCanary::createReport).toList();
     }
 }

@@ -203,6 +203,7 @@ final class FanOut implements PartitionCall.Listener {
         ImmutableLongArray.Builder answerNanos = ImmutableLongArray.builder(calls.size());
         List<MissingPartition> missingPartitions = new ArrayList<>();
         for (PartitionCall call : calls) {
+            call.recordOutcome();
             PartitionResult result = call.getResult();
             if (result != null) {
                 results.add(result);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.hedge.HedgePolicy;
+import io.trimfan.root.canary.CallOutcome;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.metrics.LoadOutcome;
 import io.trimfan.root.replica.ByteBudget;
@@ -45,6 +46,10 @@ final class PartitionCall implements Attempt.Listener {
     private final List<Attempt> attempts = new ArrayList<>(2);
     private @Nullable PartitionResult result;
     private long answerNanos;
+    private @Nullable Announcement firstVersion;
+    private long firstAttemptNanos;
+    private int scoringNanos;
+    private boolean hasFailedAttempt;
     private @Nullable Reason failureReason;
     private int resendCount;
     private boolean done;
@@ -67,6 +72,25 @@ final class PartitionCall implements Attempt.Listener {
 
     MissingPartition toMissingPartition() {
         return new MissingPartition(target.partition(), requireNonNullElse(failureReason, Reason.DEADLINE_EXCEEDED));
+    }
+
+    /** Call once, when the fan-out has its result. */
+    void recordOutcome() {
+        if (result == null && firstVersion != null) {
+            context.engine()
+                    .metrics()
+                    .getVersionMetrics(firstVersion.model(), firstVersion.version())
+                    .recordFailure();
+        }
+        if (target.canary() != null) {
+            target.canary()
+                    .recordCall(new CallOutcome(
+                            firstVersion == null ? null : firstVersion.version(),
+                            result,
+                            hasFailedAttempt,
+                            answerNanos - firstAttemptNanos,
+                            scoringNanos));
+        }
     }
 
     /** Returns an untried replica. If there is none, and no attempt is pending, the call fails with {@code reason}. */
@@ -134,6 +158,7 @@ final class PartitionCall implements Attempt.Listener {
         }
         FrameSender.SentFrame frame = attempt.getLatestFrame();
         answerNanos = context.scheduler().getNanoTime();
+        scoringNanos = reply.scoringNanos();
         result = frame.content()
                 .createResult(target.partition(), attempt.getConnection().getLeafId(), reply, modelSignature);
         context.engine()
@@ -147,7 +172,7 @@ final class PartitionCall implements Attempt.Listener {
     @Override
     public void onSignatureMismatch(Attempt attempt, Signature requiredSignature) {
         Announcement announcement = attempt.getConnection().getAnnouncement();
-        if (resendCount == MAX_RESEND_COUNT || announcement == null) {
+        if (resendCount == MAX_RESEND_COUNT || announcement == null || target.isShadow()) {
             onFailure(Reason.SIGNATURE_MISMATCH);
             return;
         }
@@ -164,6 +189,10 @@ final class PartitionCall implements Attempt.Listener {
     // Any other pending attempt is late. It is still the better chance if the store has failed.
     @Override
     public void onValuesUnavailable(LoadOutcome outcome) {
+        if (target.isShadow()) {
+            // Without a restart this is routine, so the call counts as skipped.
+            firstVersion = null;
+        }
         if (outcome == LoadOutcome.CHANGED || findLatestPendingAttempt() == null) {
             listener.requestRestart();
             failIfIdle(Reason.DEADLINE_EXCEEDED);
@@ -172,6 +201,7 @@ final class PartitionCall implements Attempt.Listener {
 
     @Override
     public void onFailure(Reason reason) {
+        hasFailedAttempt = true;
         if (reason == Reason.DEADLINE_EXCEEDED || reason == Reason.PAYLOAD_TOO_LARGE) {
             failIfIdle(reason);
             return;
@@ -205,6 +235,10 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         Attempt attempt = new Attempt(context, connection, version, kind, transfer, account, this);
+        if (attempts.isEmpty()) {
+            firstVersion = version;
+            firstAttemptNanos = startNanos;
+        }
         attempts.add(attempt);
         attempt.start(startNanos);
     }
@@ -230,6 +264,10 @@ final class PartitionCall implements Attempt.Listener {
     }
 
     private boolean isEligible(LeafConnection connection) {
+        if (target.isShadow()) {
+            // A leaf answers in order, so a shadow frame must not lengthen a queue.
+            return attempts.isEmpty() && connection.getPendingCount() == 0 && target.hasUserVersion(connection);
+        }
         for (Attempt attempt : attempts) {
             if (attempt.getConnection().equals(connection)) {
                 return false;

@@ -55,6 +55,14 @@ record PartitionTarget(
                 : requireNonNull(connection.getAnnouncement());
     }
 
+    boolean isShadow() {
+        return canary != null && canary.isShadow();
+    }
+
+    boolean needsShadow() {
+        return canary != null && canary.needsShadow();
+    }
+
     boolean hasUserVersion(LeafConnection connection) {
         String userVersion = getUserVersion();
         return userVersion == null

@@ -3,6 +3,7 @@ package io.trimfan.root.engine;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Topology;
@@ -180,6 +181,11 @@ public final class ScoringEngine implements ScoringService {
     @Override
     public boolean isReady() {
         return lanes.stream().allMatch(lane -> lane.connections().isConnected());
+    }
+
+    @Override
+    public List<CanaryReport> getCanaryReports() {
+        return context.view().getCanaries().createReports();
     }
 
     @Override

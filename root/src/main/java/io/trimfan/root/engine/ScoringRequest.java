@@ -1,5 +1,6 @@
 package io.trimfan.root.engine;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.trimfan.core.snapshot.FeatureSnapshot;
@@ -36,6 +37,7 @@ final class ScoringRequest implements FanOut.Listener {
     private final Set<String> routedPartitions = new HashSet<>();
     private List<PartitionTarget> targets = List.of();
     private long requestId;
+    private @Nullable FanOutInput input;
     private long fetchNanos;
     private @Nullable String fetchError;
     private int restartCount;
@@ -72,7 +74,7 @@ final class ScoringRequest implements FanOut.Listener {
         requestId = lane.random().nextLong();
         targets = PartitionTarget.addCanaries(
                 targets,
-                context.view().getCanaries().assignRequest(query.userId()),
+                context.view().getCanaries().assignRequest(query.userId(), requestId),
                 context.view().getTopology());
         fetchNanos = getNanoTime();
         fetchSnapshot();
@@ -126,7 +128,7 @@ final class ScoringRequest implements FanOut.Listener {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
         lane.batcher().addMember(replicaSeed -> {
-            FanOutInput input = new FanOutInput(
+            input = new FanOutInput(
                     requestId, groups, fetchNanos, timeoutNanos, responseDueNanos, replicaSeed, routedPartitions);
             return new FanOut(context, lane, input, snapshot, this).planSends(targets);
         });
@@ -151,6 +153,14 @@ final class ScoringRequest implements FanOut.Listener {
                 fetchError == null && scoreResult.missingPartitions().isEmpty());
         context.metrics().recordResponse(scoreResult, latencyNanos, latencyNanos > timeoutNanos);
         result.complete(fetchError == null ? scoreResult : scoreResult.withFetchError(fetchError));
+        if (targets.stream().anyMatch(PartitionTarget::needsShadow)) {
+            ShadowRequest shadow = new ShadowRequest(
+                    context,
+                    lane,
+                    targets.stream().filter(PartitionTarget::needsShadow).toList());
+            // A separate task, so that the response is written first.
+            lane.scheduler().schedule(0, () -> shadow.start(requireNonNull(input), scoreResult, latencyNanos));
+        }
     }
 
     @Override

@@ -12,11 +12,17 @@ import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.node.VersionMeters;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.RootStatus.VersionStatus;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
 
 /** The traffic of one model version, from which a canary is compared with the stable version. Thread-safe. */
 public final class VersionMetrics {
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 3, 5, 10, 20, 30, 50, 100, 200)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
     private final Counter sentBytes;
     private final Counter requiredBytes;
     private final Counter candidates;
@@ -24,6 +30,8 @@ public final class VersionMetrics {
     private final Counter hedges;
     private final Counter failovers;
     private final Timer latency;
+    private final Counter failures;
+    private final ScoreHistogram scoreHistogram;
     private final Map<UnscoredReason, Counter> unscoredCandidates;
     private final RecentSamples recentLatencyMillis = new RecentSamples();
     private final RecentSamples recentScores = new RecentSamples();
@@ -35,7 +43,12 @@ public final class VersionMetrics {
         resends = registry.counter("trimfan.root.resends", tags);
         hedges = registry.counter("trimfan.root.hedges", tags);
         failovers = registry.counter("trimfan.root.failovers", tags);
-        latency = registry.timer("trimfan.root.leaf.latency", tags);
+        latency = Timer.builder("trimfan.root.leaf.latency")
+                .tags(tags)
+                .serviceLevelObjectives(LATENCY_BUCKETS)
+                .register(registry);
+        failures = registry.counter("trimfan.root.failed.calls", tags);
+        scoreHistogram = new ScoreHistogram(registry, tags);
         unscoredCandidates =
                 RootMetrics.createCounters(registry, "trimfan.root.unscored.candidates", tags, UnscoredReason.class);
     }
@@ -54,6 +67,11 @@ public final class VersionMetrics {
         }
     }
 
+    /** Counts a call that was sent to this version and ended without a result. */
+    public void recordFailure() {
+        failures.increment();
+    }
+
     public void recordResult(PartitionResult result, long latencyNanos) {
         float[] scores = result.scores();
         candidates.increment(scores.length);
@@ -67,6 +85,7 @@ public final class VersionMetrics {
                 : scores[ThreadLocalRandom.current().nextInt(scores.length)];
         if (!Float.isNaN(score)) {
             recentScores.addSample(score);
+            scoreHistogram.recordScore(score);
         }
     }
 

@@ -159,7 +159,7 @@ public final class LeafConnection implements LinkListener {
         return !pendingRequests.isFull() && requireNonNull(link).isWritable();
     }
 
-    int getPendingCount() {
+    public int getPendingCount() {
         return pendingRequests.getCount();
     }
 

@@ -1,8 +1,10 @@
 package io.trimfan.root.scoring;
 
+import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,4 +35,7 @@ public interface ScoringService {
     boolean isReady();
 
     RootStatus getStatus();
+
+    /** Returns what this root has observed of each running canary. */
+    List<CanaryReport> getCanaryReports();
 }

@@ -3,6 +3,7 @@ package io.trimfan.root.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
@@ -142,6 +143,11 @@ public final class FakeScoringService implements ScoringService {
     @Override
     public boolean isReady() {
         return ready;
+    }
+
+    @Override
+    public List<CanaryReport> getCanaryReports() {
+        return List.of();
     }
 
     @Override

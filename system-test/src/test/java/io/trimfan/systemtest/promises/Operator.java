@@ -42,9 +42,13 @@ record Operator(Cluster cluster, History history, long seed) {
                 userPercent);
     }
 
+    /** Skips the verdict, because random weights give each version another score distribution. */
     void promoteCanary(String model) {
         changeDeployment(
-                model, "rollout promote", history.getRollouts(model).getLast().canaryVersion(), null);
+                model,
+                "rollout promote --force",
+                history.getRollouts(model).getLast().canaryVersion(),
+                null);
     }
 
     void rollBackCanary(String model) {

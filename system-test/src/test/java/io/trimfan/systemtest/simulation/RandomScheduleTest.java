@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreResult;
 import java.time.Duration;
 import java.util.Arrays;
@@ -17,6 +19,8 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Checks the five promises over thousands of random schedules of rollouts and faults. A failure names its seed, and
@@ -49,6 +53,12 @@ class RandomScheduleTest {
         Schedules.runSchedules(SCHEDULE_COUNT, RandomScheduleTest::runSchedule);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"USERS", "SHADOW"})
+    void promisesHoldWithCanariesByUser(Canary.Mode mode) {
+        Schedules.runSchedules(SCHEDULE_COUNT / 3, seed -> runSchedule(seed, mode));
+    }
+
     @Test
     void seedDeterminesSchedule() {
         for (long seed = 0; seed < 9; seed++) {
@@ -58,12 +68,21 @@ class RandomScheduleTest {
 
     @CanIgnoreReturnValue
     private static List<ScoreResult> runSchedule(long seed) {
+        return runSchedule(seed, Canary.Mode.LEAVES);
+    }
+
+    @CanIgnoreReturnValue
+    private static List<ScoreResult> runSchedule(long seed, Canary.Mode mode) {
         FaultLevel level = FaultLevel.values()[Math.floorMod(seed, 3)];
         try (SimulatedCluster cluster = new SimulatedCluster(seed, seed % 10 == 0 ? 5 : 2)) {
+            cluster.canaryMode = mode;
             runFaults(cluster, level);
             repairFaults(cluster);
+            if (mode != Canary.Mode.LEAVES) {
+                checkUserVersions(cluster, level, seed % STEADY_STATE_SEED_INTERVAL == 0);
+            }
             checkRollback(cluster);
-            if (seed % STEADY_STATE_SEED_INTERVAL == 0) {
+            if (mode == Canary.Mode.LEAVES && seed % STEADY_STATE_SEED_INTERVAL == 0) {
                 checkSteadyState(cluster);
             }
             return cluster.results;
@@ -154,6 +173,26 @@ class RandomScheduleTest {
         cluster.events.advanceMillis(5000);
     }
 
+    /** Checks that users stay on their versions through hedges and failovers, also at a root that learns of the canary from leaves. */
+    private static void checkUserVersions(SimulatedCluster cluster, FaultLevel level, boolean checksSteadyState) {
+        cluster.roots.getLast().process().registryReachable = false;
+        if (cluster.registry.getState().deployments().get("click").canary() == null) {
+            cluster.startCanary("click", 50, false);
+        }
+        cluster.events.advanceMillis(10_000);
+        if (checksSteadyState) {
+            checkSteadyState(cluster);
+        }
+        cluster.events.scheduleAfterMillis(cluster.random.nextInt(100), () -> injectLeafFault(cluster, 0));
+        List<ScoreResult> results = cluster.runTraffic(600);
+        checkVersions(cluster, results);
+        // After slow answers from every replica, a root takes longer to suspect one.
+        if (level != FaultLevel.ANY_NODE) {
+            assertThat(results).allMatch(CheckedRequest::isComplete);
+        }
+        repairFaults(cluster);
+    }
+
     /** Checks promises 4 and 5, with a rollback that only one root hears of from the registry. */
     private static void checkRollback(SimulatedCluster cluster) {
         if (cluster.registry.getState().deployments().get("click").canary() == null) {
@@ -181,14 +220,9 @@ class RandomScheduleTest {
     private static void checkVersionsAndBytes(SimulatedCluster cluster, long millis) {
         Map<String, LeafBytes> initialBytes = Map.copyOf(Maps.transformValues(cluster.leaves, LeafBytes::of));
         List<ScoreResult> results = cluster.runTraffic(millis);
+        assertThat(results).allMatch(CheckedRequest::isComplete);
 
-        Map<String, Deployment> deployments = cluster.registry.getState().deployments();
-        assertThat(results)
-                .isNotEmpty()
-                .allMatch(CheckedRequest::isComplete)
-                .flatExtracting(ScoreResult::results)
-                .allMatch(result ->
-                        result.version().equals(deployments.get(result.model()).selectVersion(result.leafId())));
+        checkVersions(cluster, results);
 
         double excessBytes = 0;
         for (String leafId : cluster.leaves.keySet()) {
@@ -206,6 +240,24 @@ class RandomScheduleTest {
             }
         }
         assertThat(excessBytes).as("bytes above the bound, over all leaves").isNotPositive();
+    }
+
+    private static void checkVersions(SimulatedCluster cluster, List<ScoreResult> results) {
+        Map<String, Deployment> deployments = cluster.registry.getState().deployments();
+        assertThat(results).isNotEmpty();
+        for (ScoreResult response : results) {
+            for (PartitionResult result : response.results()) {
+                Deployment deployment = deployments.get(result.model());
+                Canary canary = deployment.canary();
+                long userHash = Canary.hashUser(
+                        result.model(), response.snapshot().user().ids()[0]);
+                assertThat(result.version())
+                        .isEqualTo(
+                                canary != null && canary.mode() == Canary.Mode.USERS && canary.includesUser(userHash)
+                                        ? canary.version()
+                                        : deployment.selectVersion(result.leafId()));
+            }
+        }
     }
 
     private static List<String> describeResults(List<ScoreResult> results) {

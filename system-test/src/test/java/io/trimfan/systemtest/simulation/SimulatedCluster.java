@@ -8,6 +8,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.canary.Analysis;
+import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.LeafEndpoint;
@@ -193,6 +195,17 @@ final class SimulatedCluster implements AutoCloseable {
                 resultObserver.accept(request, result.join());
             }
         });
+    }
+
+    /** Returns the verdict on the model's canary, over all roots and with the default thresholds. */
+    Analysis analyzeCanary(String model) {
+        List<CanaryReport> reports = roots.stream()
+                .flatMap(root -> root.engine.getCanaryReports().stream())
+                .toList();
+        return Analysis.of(
+                CanaryReport.merge(
+                        model, registry.getState().deployments().get(model).canary(), reports),
+                Map.of());
     }
 
     double sumRootCounters(String name, String... tags) {

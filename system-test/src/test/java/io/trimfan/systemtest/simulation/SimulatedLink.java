@@ -48,7 +48,12 @@ final class SimulatedLink implements Link {
 
     @Override
     public int send(Message message) {
-        ByteBuf frame = MessageCodec.encode(message).joinBuffers();
+        int scoringNanos = message instanceof Message.ScoreReply reply
+                ? (int) process.scoringNanos.applyAsLong(reply.version())
+                : 0;
+        ByteBuf frame = MessageCodec.encode(
+                        scoringNanos == 0 ? message : setScoringTime((Message.ScoreReply) message, scoringNanos))
+                .joinBuffers();
         ByteBuf bytes = Unpooled.buffer().writeBytes(frame);
         frame.release();
         boolean corrupt = process.corruptNextFrame;
@@ -58,7 +63,7 @@ final class SimulatedLink implements Link {
             bytes.setByte(index, bytes.getByte(index) ^ (1 << random.nextInt(Byte.SIZE)));
         }
         if (message instanceof Message.ScoreRequest || message instanceof Message.ScoreReply) {
-            lastDeliveryNanos = Math.max(lastDeliveryNanos, process.consumeFrameCpu());
+            lastDeliveryNanos = Math.max(lastDeliveryNanos, process.consumeFrameCpu(scoringNanos));
         }
         // Only the readiness endpoint, which is not simulated, depends on an acknowledgement.
         if (!closed && !(message instanceof Message.Acknowledgement)) {
@@ -70,6 +75,18 @@ final class SimulatedLink implements Link {
             }
         }
         return bytes.readableBytes();
+    }
+
+    /** The simulated clock stands still while a leaf scores. */
+    private static Message setScoringTime(Message.ScoreReply reply, int scoringNanos) {
+        return new Message.ScoreReply(
+                reply.requestId(),
+                reply.model(),
+                reply.version(),
+                reply.signatureId(),
+                reply.scores(),
+                reply.cacheReport(),
+                scoringNanos);
     }
 
     /** Holds back what this end sends, as TCP does until it has retransmitted a lost packet. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** One life of a node, with its own clock origin. It can be paused, crashed, slowed and cut off. */
@@ -24,6 +25,9 @@ final class SimulatedProcess implements Scheduler {
 
     /** The CPU time of each score request or reply that the process sends. */
     long frameCpuNanos;
+
+    /** The CPU time that a leaf takes to score one frame with a version. */
+    ToLongFunction<String> scoringNanos = _ -> 0;
 
     boolean registryReachable = true;
     boolean crashed;
@@ -53,11 +57,11 @@ final class SimulatedProcess implements Scheduler {
     }
 
     /** Keeps the process busy with one frame, and returns when that ends. */
-    long consumeFrameCpu() {
-        if (frameCpuNanos == 0) {
+    long consumeFrameCpu(long extraNanos) {
+        if (frameCpuNanos + extraNanos == 0) {
             return events.getNanoTime();
         }
-        resumeNanos = Math.max(resumeNanos, events.getNanoTime()) + frameCpuNanos;
+        resumeNanos = Math.max(resumeNanos, events.getNanoTime()) + frameCpuNanos + extraNanos;
         events.scheduleAt(resumeNanos, this::runTasks);
         return resumeNanos;
     }

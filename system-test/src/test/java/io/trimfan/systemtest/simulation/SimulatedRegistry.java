@@ -106,6 +106,10 @@ final class SimulatedRegistry {
                 terms.add(createTerm(feature));
             }
         }
+        return publishTerms(model, terms);
+    }
+
+    String publishTerms(String model, List<Map<String, Object>> terms) {
         String version = "v" + artifacts.size();
         artifacts.put(
                 new ModelVersion(model, version),

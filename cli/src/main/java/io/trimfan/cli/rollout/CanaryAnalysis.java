@@ -1,0 +1,103 @@
+package io.trimfan.cli.rollout;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.trimfan.cli.option.OutputOption;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.canary.Analysis;
+import io.trimfan.core.canary.CanaryReport;
+import io.trimfan.core.canary.Check;
+import io.trimfan.core.deployment.Canary;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.node.Credentials;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.Convergence;
+import io.trimfan.registry.admin.RolloutAdmin;
+import io.trimfan.registry.admin.TopologyAdmin;
+import java.util.List;
+
+/**
+ * The verdict on a model's canary, over all roots.
+ *
+ * @param warnings the roots that did not answer
+ */
+record CanaryAnalysis(
+        String model,
+        String stableVersion,
+        Canary trial,
+        @JsonUnwrapped Analysis analysis,
+        List<String> warnings) {
+    /** Throws unless the model has a canary. */
+    static CanaryAnalysis fetchAnalysis(RegistryClient client, Credentials credentials, String model) {
+        Convergence convergence = new RolloutAdmin(client).getConvergence(model);
+        Deployment deployment = convergence.deployment();
+        Canary canary = deployment.canary();
+        if (canary == null) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION, "model '%s' has no canary; see 'rollout history %s'", model, model);
+        }
+        RootResponses<CanaryReport.Document> roots = RootResponses.fetchDocuments(
+                new TopologyAdmin(client).listRoots(),
+                credentials,
+                "/v1/canaries?model=" + model,
+                CanaryReport.Document.class);
+        List<CanaryReport> reports = roots.documents().stream()
+                .flatMap(document -> document.reports().stream())
+                .toList();
+        Analysis analysis = Analysis.of(CanaryReport.merge(model, canary, reports), deployment.thresholds());
+        if (!convergence.getPendingLeaves().isEmpty()) {
+            analysis = analysis.addObjection("these leaves have not converged: " + convergence.describeUnconverged());
+        } else if (convergence.isCanaryUnserved()) {
+            analysis = analysis.addObjection(Convergence.UNSERVED_CANARY_MESSAGE);
+        }
+        return new CanaryAnalysis(model, deployment.stableVersion(), canary, analysis, roots.errors());
+    }
+
+    String describeReasons() {
+        return String.join("; ", analysis.reasons());
+    }
+
+    void printText(OutputOption output) {
+        output.printTable(
+                List.of("VERSION", "ROLE", "REQUESTS", "CALLS", "SKIPPED CALLS", "SCORE P1 / P50 / P99"),
+                List.of(
+                        toRow(stableVersion, "stable", analysis.stable()),
+                        toRow(trial.version(), "canary", analysis.canary())));
+        output.printLine("");
+        output.printTable(
+                List.of("CHECK", "STABLE", "CANARY", "LIMIT", "VERDICT"),
+                analysis.checks().stream().map(CanaryAnalysis::toRow).toList());
+        output.printLine("");
+        if (analysis.pairCount() > 0) {
+            output.printLine(
+                    "Paired requests: %d, with a mean score difference of %s",
+                    analysis.pairCount(), Check.formatValue(analysis.meanScoreDifference()));
+        }
+        warnings.forEach(warning -> output.printLine("Warning: %s", warning));
+        output.printLine("Verdict: %s", analysis.verdict());
+        analysis.reasons().forEach(reason -> output.printLine("  %s", reason));
+    }
+
+    private static List<Object> toRow(String version, String role, Analysis.Traffic traffic) {
+        return List.of(
+                version,
+                role,
+                traffic.requestCount(),
+                traffic.callCount(),
+                traffic.skippedCallCount(),
+                String.join(
+                        " / ",
+                        Check.formatValue(traffic.scoreP01()),
+                        Check.formatValue(traffic.scoreP50()),
+                        Check.formatValue(traffic.scoreP99())));
+    }
+
+    private static List<Object> toRow(Check check) {
+        return List.of(
+                check.name(),
+                Check.formatValue(check.stable()),
+                Check.formatValue(check.canary()),
+                Check.formatValue(check.limit()),
+                check.verdict());
+    }
+}

@@ -1,0 +1,31 @@
+package io.trimfan.core.canary;
+
+import io.trimfan.core.deployment.Canary;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What one or more roots have observed since a canary began.
+ *
+ * @param buckets independent parts of the traffic: by user in a canary by user, and otherwise by request. They show how much a
+ *     figure varies by chance, also when a few users send most requests.
+ */
+public record CanaryReport(String model, Canary canary, List<Samples> buckets) {
+    public static final int BUCKET_COUNT = 20;
+
+    /** The body of {@code GET /v1/canaries}. */
+    public record Document(List<CanaryReport> reports) {}
+
+    /** Merges those of {@code reports} that are about {@code canary}, and not about an earlier one. */
+    public static CanaryReport merge(String model, Canary canary, List<CanaryReport> reports) {
+        List<CanaryReport> current = reports.stream()
+                .filter(report -> report.model.equals(model) && canary.isSameTrial(report.canary))
+                .toList();
+        List<Samples> buckets = IntStream.range(0, BUCKET_COUNT)
+                .mapToObj(index -> Samples.merge(current.stream()
+                        .map(report -> report.buckets.get(index))
+                        .toList()))
+                .toList();
+        return new CanaryReport(model, canary, buckets);
+    }
+}

@@ -1,0 +1,107 @@
+package io.trimfan.core.canary;
+
+import io.trimfan.core.canary.Sample.Sum;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/** Defines what a canary is checked for. */
+final class Checks {
+    static final String SCORE_DISTANCE = "score_distance";
+    static final String LATENCY_P99 = "latency_p99_ms";
+
+    private final Jackknife jackknife;
+    private final Samples total;
+    private final Map<String, Double> thresholds;
+
+    Checks(Jackknife jackknife, Map<String, Double> thresholds) {
+        this.jackknife = jackknife;
+        this.thresholds = thresholds;
+        total = jackknife.getTotal();
+    }
+
+    List<Check> runChecks() {
+        List<Check> checks = new ArrayList<>(List.of(
+                checkShare("unscored_share", Sum.UNSCORED_CANDIDATES, Sum.CANDIDATES, Threshold.MAX_UNSCORED_INCREASE),
+                checkShare("failure_share", Sum.FAILED_CALLS, Sum.CALLS, Threshold.MAX_FAILURE_INCREASE),
+                checkTime(
+                        "latency_p50_ms",
+                        Sample::latencyMs,
+                        0.5,
+                        Threshold.MAX_LATENCY_RATIO,
+                        Threshold.LATENCY_TOLERANCE_MS),
+                checkTime(
+                        LATENCY_P99,
+                        Sample::latencyMs,
+                        0.99,
+                        Threshold.MAX_LATENCY_RATIO,
+                        Threshold.LATENCY_TOLERANCE_MS),
+                checkScoreDistance()));
+        // Leaves of an earlier release report no scoring time, a request with one candidate has no ranking, and only a
+        // shadow has pairs.
+        List<Check> optionalChecks = List.of(
+                checkTime(
+                        "scoring_time_p50_ms",
+                        Sample::scoringMs,
+                        0.5,
+                        Threshold.MAX_SCORING_TIME_RATIO,
+                        Threshold.SCORING_TIME_TOLERANCE_MS),
+                checkShare("constant_share", Sum.CONSTANT_RANKINGS, Sum.RANKINGS, Threshold.MAX_CONSTANT_INCREASE),
+                checkPairs("rank_correlation", Sum.RANK_CORRELATION, Threshold.MIN_RANK_CORRELATION),
+                checkPairs("top_k_overlap", Sum.TOP_K_OVERLAP, Threshold.MIN_TOP_K_OVERLAP));
+        optionalChecks.stream()
+                .filter(check -> check.canary() != null && check.limit() != null)
+                .forEach(checks::add);
+        return checks;
+    }
+
+    private Check checkShare(String name, Sum part, Sum whole, Threshold maxIncrease) {
+        ToDoubleFunction<Samples> limit =
+                samples -> samples.stable().computeRatio(part, whole) + maxIncrease.getValue(thresholds);
+        Verdict verdict = jackknife.testExcess(
+                samples -> samples.canary().computeRatio(part, whole) - limit.applyAsDouble(samples));
+        return Check.of(
+                name,
+                verdict,
+                total.stable().computeRatio(part, whole),
+                total.canary().computeRatio(part, whole),
+                limit.applyAsDouble(total),
+                maxIncrease);
+    }
+
+    /** Tests the share of times above the limit, because a jackknife cannot estimate the error of a quantile. */
+    private Check checkTime(
+            String name, Function<Sample, Histogram> times, double fraction, Threshold maxRatio, Threshold tolerance) {
+        double stableTime = times.apply(total.stable()).computeQuantile(fraction);
+        double limit = stableTime * maxRatio.getValue(thresholds) + tolerance.getValue(thresholds);
+        Verdict verdict = jackknife.testExcess(
+                samples -> times.apply(samples.canary()).computeShareAbove(limit) - (1 - fraction));
+        return Check.of(
+                name, verdict, stableTime, times.apply(total.canary()).computeQuantile(fraction), limit, maxRatio);
+    }
+
+    private Check checkScoreDistance() {
+        double score = total.stable().scores().findLargestGap(total.canary().scores());
+        ToDoubleFunction<Samples> distance =
+                samples -> Math.abs(samples.canary().scores().computeShareAbove(score)
+                        - samples.stable().scores().computeShareAbove(score));
+        double limit = Threshold.MAX_SCORE_DISTANCE.getValue(thresholds);
+        Verdict verdict = jackknife.testExcess(samples -> distance.applyAsDouble(samples) - limit);
+        return Check.of(
+                SCORE_DISTANCE,
+                verdict,
+                Double.NaN,
+                distance.applyAsDouble(total),
+                limit,
+                Threshold.MAX_SCORE_DISTANCE);
+    }
+
+    private Check checkPairs(String name, Sum sum, Threshold minMean) {
+        double limit = minMean.getValue(thresholds);
+        Verdict verdict =
+                jackknife.testExcess(samples -> limit - samples.canary().computeRatio(sum, Sum.PAIRS));
+        return Check.of(name, verdict, Double.NaN, total.canary().computeRatio(sum, Sum.PAIRS), limit, minMean);
+    }
+}

@@ -1,0 +1,67 @@
+package io.trimfan.core.canary;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Mergeable observations of one version. A call is one request's part for one partition. Not thread-safe.
+ *
+ * @param latencyMs from a call's first attempt to its answer
+ * @param scoringMs the time that the model took on the leaf
+ * @param scores a few from each result
+ */
+public record Sample(Map<Sum, Double> sums, Histogram latencyMs, Histogram scoringMs, Histogram scores) {
+    /** What a sample adds up. */
+    public enum Sum {
+        REQUESTS,
+        CALLS,
+        /** Calls that timed out, or in which an attempt failed. */
+        FAILED_CALLS,
+        /** Calls that were due to the canary, but that no leaf with it could take, or that were a shadow under load. */
+        SKIPPED_CALLS,
+        CANDIDATES,
+        UNSCORED_CANDIDATES,
+        /** Results with at least two scores. */
+        RANKINGS,
+        /** Rankings whose scores are all equal. */
+        CONSTANT_RANKINGS,
+        /** Requests in which a shadow and the stable version scored at least two of the same candidates. The sums below are over these. */
+        PAIRS,
+        RANK_CORRELATION,
+        TOP_K_OVERLAP,
+        SCORE_DIFFERENCE;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public static Sample createEmpty() {
+        return new Sample(new EnumMap<>(Sum.class), new Histogram(), new Histogram(), new Histogram());
+    }
+
+    public void addToSum(Sum sum, double amount) {
+        sums.merge(sum, amount, Double::sum);
+    }
+
+    public double getSum(Sum sum) {
+        return sums.getOrDefault(sum, 0.0);
+    }
+
+    /** Returns NaN if {@code denominator} is 0. */
+    double computeRatio(Sum numerator, Sum denominator) {
+        return getSum(denominator) == 0 ? Double.NaN : getSum(numerator) / getSum(denominator);
+    }
+
+    /** Adds {@code other} if {@code sign} is 1, and subtracts it if it is -1. */
+    void addSample(Sample other, int sign) {
+        other.sums.forEach((sum, amount) -> addToSum(sum, sign * amount));
+        latencyMs.addCounts(other.latencyMs, sign);
+        scoringMs.addCounts(other.scoringMs, sign);
+        scores.addCounts(other.scores, sign);
+    }
+}

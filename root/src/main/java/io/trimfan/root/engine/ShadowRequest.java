@@ -1,0 +1,68 @@
+package io.trimfan.root.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.trimfan.root.scoring.ScoreResult;
+import java.util.HashSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Scores an answered request's snapshot again, with the shadow canaries that select its user. It takes only spare capacity, and has
+ * no hedges, failovers or restarts. See journal/shadow-canaries.md.
+ */
+final class ShadowRequest implements FanOut.Listener {
+    private static final Logger logger = LoggerFactory.getLogger(ShadowRequest.class);
+
+    private final EngineContext context;
+    private final Lane lane;
+    private final List<PartitionTarget> targets;
+
+    /** Each of {@code targets} must need a shadow. */
+    ShadowRequest(EngineContext context, Lane lane, List<PartitionTarget> targets) {
+        this.context = context;
+        this.lane = lane;
+        this.targets = targets;
+    }
+
+    /** {@code answered} is the input of the fan-out that gave {@code result}, {@code latencyNanos} after the request's admission. */
+    void start(FanOutInput answered, ScoreResult result, long latencyNanos) {
+        long nowNanos = lane.scheduler().getNanoTime();
+        // A slow response shows the load that other roots put on the leaves and the store.
+        if (2 * latencyNanos > answered.timeoutNanos()
+                || context.admission().isOverloaded()
+                || !lane.load().tryAddRequest(nowNanos)) {
+            targets.forEach(target -> requireNonNull(target.canary()).recordSkippedCall());
+            return;
+        }
+        targets.forEach(target -> requireNonNull(target.canary()).startShadow());
+        FanOutInput input = new FanOutInput(
+                lane.random().nextLong(),
+                answered.groups(),
+                nowNanos,
+                answered.timeoutNanos(),
+                nowNanos + answered.timeoutNanos(),
+                answered.replicaSeed(),
+                new HashSet<>());
+        new FanOut(context, lane, input, result.snapshot(), this)
+                .planSends(targets)
+                .run();
+    }
+
+    @Override
+    public boolean tryRestart() {
+        return false;
+    }
+
+    @Override
+    public void onResult(ScoreResult result) {
+        lane.load().removeRequest();
+    }
+
+    @Override
+    public void onError(RuntimeException error) {
+        lane.load().removeRequest();
+        logger.warn("A shadow request failed: {}", error.toString());
+    }
+}
