@@ -121,3 +121,7 @@ whose acknowledgement can wait for the answer.
 
 A limit remains: leaves that are usually more than 20 ms slower than their quickest answer look like a full link, if the root sends them over
 250 MB/s.
+
+Another run on contended hosts completed 33%, with 63% late and 3.7% refused, because the clients' connections were backlogged by 300 to 600 ms.
+The root counted those responses as sent, since the kernel had accepted them. `TCP_NOTSENT_LOWAT` now keeps the backlog in the process, where
+`SendDelay` measures its age, and calls on that connection are refused before they cost a fetch and a fan-out.

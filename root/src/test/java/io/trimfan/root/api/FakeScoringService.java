@@ -51,6 +51,7 @@ public final class FakeScoringService implements ScoringService {
             """.getBytes(UTF_8));
 
     final AtomicInteger heldPermitCount = new AtomicInteger();
+    final AtomicInteger admittedCount = new AtomicInteger();
     final Queue<ScoreQuery> queries = new ConcurrentLinkedQueue<>();
     final Queue<Long> invalidatedIds = new ConcurrentLinkedQueue<>();
     public volatile Catalog catalog = CATALOG;
@@ -97,6 +98,7 @@ public final class FakeScoringService implements ScoringService {
             return null;
         }
         heldPermitCount.incrementAndGet();
+        admittedCount.incrementAndGet();
         long admissionNanos = System.nanoTime();
         AtomicBoolean released = new AtomicBoolean();
         return new Permit() {

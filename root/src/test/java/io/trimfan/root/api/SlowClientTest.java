@@ -21,6 +21,7 @@ import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -71,6 +72,26 @@ class SlowClientTest extends AbstractApiTest {
 
         assertExcessIsRefusedAndOtherClientIsServed();
         await().atMost(TIMEOUT).until(() -> api.channel.getState(false) != ConnectivityState.READY);
+    }
+
+    @Test
+    void callIsRefusedWhileItsConnectionHasOldUnsentResponses() throws IOException {
+        respondWithLargeResult();
+        OutputStream output = openSocket().getOutputStream();
+        String request = "{\"user_id\":1,\"candidate_ids\":[2],\"deadline_ms\":2}";
+        byte[] call = (formatHeaders("/v1/score", request.length()) + request).getBytes(UTF_8);
+
+        // Too few calls to exhaust the memory for unread responses, which would cause refusals too.
+        for (int index = 1; index <= UNREAD_CALL_COUNT / 8; index++) {
+            output.write(call);
+            int sentCount = index;
+            await().atMost(TIMEOUT)
+                    .until(() ->
+                            api.service.admittedCount.get() == sentCount && api.service.heldPermitCount.get() == 0);
+        }
+
+        assertThat(api.service.queries).isNotEmpty().hasSizeLessThan(UNREAD_CALL_COUNT / 8);
+        assertThat(api.postJson("/v1/score", request).statusCode()).isEqualTo(200);
     }
 
     @Test

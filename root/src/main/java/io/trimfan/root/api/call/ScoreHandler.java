@@ -2,6 +2,7 @@ package io.trimfan.root.api.call;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
@@ -9,6 +10,7 @@ import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
 import io.netty.util.AsciiString;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
@@ -75,14 +77,16 @@ public final class ScoreHandler {
         if (!readiness.getAsBoolean()) {
             return ApiError.NOT_READY;
         }
+        long sendDelayNanos = SendDelay.getDelayNanos(getChannel(context));
         Permit permit = service.tryAdmit();
         return permit == null
                 ? OVERLOADED
-                : new Admission.Admitted(body -> scoreRequest(context, codec, body, permit), permit::release);
+                : new Admission.Admitted(
+                        body -> scoreRequest(context, codec, body, permit, sendDelayNanos), permit::release);
     }
 
     private CompletableFuture<HttpData> scoreRequest(
-            ServiceRequestContext context, ApiCodec codec, byte[] body, Permit permit) {
+            ServiceRequestContext context, ApiCodec codec, byte[] body, Permit permit, long sendDelayNanos) {
         long bodyNanos = System.nanoTime();
         permit.acceptBody();
         permit.useRowSize(getConnectionRowSize(context));
@@ -90,6 +94,13 @@ public final class ScoreHandler {
         // A debug request explains a score, and no user sees it.
         FeatureLog log = featureLog != null && !arguments.debug() && featureLog.selectRequest() ? featureLog : null;
         ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()), log != null);
+        // The response would be late, and would delay the later ones.
+        if (sendDelayNanos > query.timeout().toNanos() / 2) {
+            throw new TrimfanException(
+                    Code.RESOURCE_EXHAUSTED,
+                    "this connection's earlier responses have been unsent for %d ms; retry on another connection",
+                    NANOSECONDS.toMillis(sendDelayNanos));
+        }
         inlineFeatures.recordFeatures(arguments.features(), bodyNanos);
         if (arguments.debug()) {
             return scoreWithInputs(context, codec, arguments, query, permit);
@@ -118,11 +129,13 @@ public final class ScoreHandler {
                         context.eventLoop().withoutContext());
     }
 
+    private static Channel getChannel(ServiceRequestContext context) {
+        return requireNonNull(
+                context.log().ensureAvailable(RequestLogProperty.SESSION).channel());
+    }
+
     private static RecentRowSize getConnectionRowSize(ServiceRequestContext context) {
-        Attribute<RecentRowSize> attribute = requireNonNull(context.log()
-                        .ensureAvailable(RequestLogProperty.SESSION)
-                        .channel())
-                .attr(ROW_SIZE);
+        Attribute<RecentRowSize> attribute = getChannel(context).attr(ROW_SIZE);
         RecentRowSize created = new RecentRowSize();
         return requireNonNullElse(attribute.setIfAbsent(created), created);
     }

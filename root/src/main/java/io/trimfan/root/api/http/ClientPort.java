@@ -18,6 +18,7 @@ import io.trimfan.node.TlsFiles;
 import io.trimfan.root.admission.MemoryBudget;
 import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.api.call.ApiLimits;
+import io.trimfan.root.api.call.SendDelay;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.BiConsumer;
@@ -103,6 +104,7 @@ public final class ClientPort implements AutoCloseable {
                     connections.add(pipeline.channel());
                     ConnectionAge.registerConnection(pipeline.channel(), maxConnectionAge);
                     listeners.add(pipeline.channel().parent());
+                    SendDelay.registerConnection(pipeline);
                     UnsentResponses.registerConnection(pipeline.channel(), responseBudget);
                 })
                 .decorator((delegate, context, request) -> {
