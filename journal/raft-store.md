@@ -65,8 +65,23 @@ The working database has no write-ahead log, because the Raft log is one. Every 
 there is one recovery path and it runs at every start. The checkpoint is written on another thread, and Ratis's `takeSnapshot` only
 renames it, so writes do not wait for a flush.
 
-Keys start with a hash of the ID, so a sample is one seek and a short scan. Memory-mapped reads gained nothing: 170 random rows of
-two million took 1.1-1.4 ms with them and 1.3-1.6 ms without, in one run each, during compaction.
+Keys start with a hash of the ID, so a sample is one seek and a short scan. Memory-mapped reads first seemed to gain nothing, by wall time during compaction. Then a profile between machines put
+half of a node's CPU in `RocksDB.get`, so the options were compared by the reading thread's CPU time: batches of 150 uniformly random
+rows of a million, 30,000 rows in the memtable, two runs each on a busy machine.
+
+| | µs per row |
+| --- | --- |
+| `get`, 256 MB block cache | 16.2, 15.8 |
+| `multiGet` | 15.1, 16.9 |
+| A Bloom filter on the memtable | 12.8, 11.7 |
+| Both | 11.1, 10.4 |
+| Both, and a 2 GB block cache that holds nearly every row | 8.7, 9.6 |
+| The filter and memory-mapped files | 8.7, 9.0 |
+| **Both, and memory-mapped files** | 5.7, 6.9 |
+
+So there is no block cache, and no option to size. The cost is that a read error of the disk ends the process with SIGBUS.
+RocksJava's `multiGetAsList` returns null for a key in a damaged block, as for an absent one. A test caught that, and every null is now
+read again with `get`, which throws.
 
 ## Results, and faults found in review
 

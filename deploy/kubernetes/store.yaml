@@ -42,7 +42,6 @@ spec:
             - --id=$(POD_INDEX)
             - --members=feature-store-1.feature-store:7400,feature-store-2.feature-store:7400,feature-store-3.feature-store:7400
             - --data-directory=/var/lib/trimfan/store
-            - --cache-megabytes=2048
           env:
             - name: POD_INDEX
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}

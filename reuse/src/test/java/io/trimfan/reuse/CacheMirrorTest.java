@@ -107,7 +107,7 @@ class CacheMirrorTest {
     void rootWithoutRoomForAMirrorGetsNoHistory() {
         otherRoot.sendUnknownRows(createRange(0, 100), SIGNATURE).applyAnswer();
         for (int leaf = 0; leaf < 192; leaf++) {
-            root.mirrors.getMirror("leaf-" + leaf, SIGNATURE.getId(), 0);
+            root.mirrors.getMirror("p0", "leaf-" + leaf, SIGNATURE.getId(), 0);
         }
 
         assertThat(root.sendUnknownRows(createRange(0, 1), SIGNATURE).report().changes())
@@ -149,31 +149,36 @@ class CacheMirrorTest {
 
     @Test
     void valuesAreNeededUntilEveryActiveLeafHoldsTheRow() {
-        assertThat(root.mirrors.isRowNeeded(3, 1)).isTrue();
+        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 1)).isTrue();
         root.sendUnknownRows(createRange(0, 10), SIGNATURE).applyAnswer();
-        assertThat(root.mirrors.isRowNeeded(3, 1)).isFalse();
-        assertThat(root.mirrors.isRowNeeded(3, 2)).isTrue();
+        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 1)).isFalse();
+        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 2)).isTrue();
 
-        root.mirrors.getMirror("cold-leaf", SIGNATURE.getId(), 0);
-        assertThat(root.mirrors.isRowNeeded(3, 1)).isTrue();
+        root.mirrors.getMirror("p1", "other-leaf", SIGNATURE.getId(), 0);
+        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 1)).isFalse();
+        assertThat(root.mirrors.createFilter(List.of("p0", "p1")).isRowNeeded(3, 1))
+                .isTrue();
 
-        root.mirrors.getMirror("leaf", SIGNATURE.getId(), SECONDS.toNanos(5));
-        assertThat(root.mirrors.isRowNeeded(3, 1)).isFalse();
+        root.mirrors.getMirror("p0", "cold-leaf", SIGNATURE.getId(), 0);
+        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 1)).isTrue();
+
+        root.mirrors.getMirror("p0", "leaf", SIGNATURE.getId(), SECONDS.toNanos(5));
+        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 1)).isFalse();
     }
 
     @Test
     void mirrorExpiresOnlyWhileOtherRequestsArrive() {
-        CacheMirror mirror = root.mirrors.getMirror("leaf", SIGNATURE.getId(), 0);
+        CacheMirror mirror = root.mirrors.getMirror("p0", "leaf", SIGNATURE.getId(), 0);
 
         root.mirrors.runMaintenance(SECONDS.toNanos(600));
         root.mirrors.runMaintenance(SECONDS.toNanos(601));
-        assertThat(root.mirrors.getMirror("leaf", SIGNATURE.getId(), SECONDS.toNanos(601)))
+        assertThat(root.mirrors.getMirror("p0", "leaf", SIGNATURE.getId(), SECONDS.toNanos(601)))
                 .isSameAs(mirror);
 
         for (int second = 602; second <= 722; second++) {
             root.mirrors.runMaintenance(SECONDS.toNanos(second));
         }
-        assertThat(root.mirrors.getMirror("leaf", SIGNATURE.getId(), SECONDS.toNanos(722)))
+        assertThat(root.mirrors.getMirror("p0", "leaf", SIGNATURE.getId(), SECONDS.toNanos(722)))
                 .isNotSameAs(mirror);
     }
 
@@ -184,7 +189,7 @@ class CacheMirrorTest {
         for (int leaf = 0; leaf < 1_000; leaf++) {
             long nowNanos = SECONDS.toNanos(leaf);
             root.mirrors.runMaintenance(nowNanos);
-            CacheMirror mirror = root.mirrors.getMirror("leaf-" + leaf, SIGNATURE.getId(), nowNanos);
+            CacheMirror mirror = root.mirrors.getMirror("p0", "leaf-" + leaf, SIGNATURE.getId(), nowNanos);
             assertThat(mirror.findUnknownRows(createKeys())).isEqualTo(allRows);
 
             mirror.recordFrame(keys, allRows, allRows)

@@ -117,6 +117,6 @@ final class ReuseLink {
     }
 
     CacheMirror getMirror(Signature signature) {
-        return mirrors.getMirror("leaf", signature.getId(), 0);
+        return mirrors.getMirror("p0", "leaf", signature.getId(), 0);
     }
 }

@@ -174,9 +174,8 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     PeerState getPeerState() {
         RaftReplica current = replica;
-        // A replica that fails to open may hold the only copy of a write. Reporting its log as empty would lower the
-        // other
-        // voters' floors, so it reports none, and counts as down.
+        // A replica that fails to open may hold the only copy of a write. Reporting its log as empty would lower
+        // the other voters' floors, so it reports none, and counts as down.
         return new PeerState(
                 getStatus(),
                 directory.getDiskId(),

@@ -75,8 +75,7 @@ final class DiskFaultTest {
     @Test
     void theGuardWaitsForAReplicaThatFailsToOpen() throws IOException {
         startOldDiskBesideLaggingNode();
-        // A directory in place of Ratis's lock file fails every opening, as a wrong permission does for any user but
-        // root.
+        // A directory in place of Ratis's lock file fails every opening. A wrong permission would not stop root.
         Path lock = listFiles(1, "current").getFirst().resolveSibling("in_use.lock");
         Files.deleteIfExists(lock);
         Files.createDirectory(lock);

@@ -119,6 +119,19 @@ public abstract class FeatureStoreContract {
         assertThat(awaitResult(store.deleteEntities(CANDIDATE, new long[] {7}))).isOne();
     }
 
+    /** Writes a user, 2,999 candidates of which one expires, and a tombstone. */
+    public static void writeEveryKindOfEntity(FeatureStore source) {
+        long nowMillis = System.currentTimeMillis();
+        var _ = source.writeRows(USER, createWrites(-1, 1, packValues(Feature.of("age", USER, ValueType.INT32), 30)));
+        var _ = source.writeRows(CANDIDATE, createWrites(0, 3000, createGroup("tags", new long[100])));
+        awaitResult(source.submitRows(
+                        CANDIDATE,
+                        List.of(
+                                createEvent(1, nowMillis, Map.of("stats", 3600L), createGroup("stats", 1)),
+                                new EntityDeletion(2, nowMillis)))
+                .outcomes());
+    }
+
     public static void importEntities(StoreScan scan, FeatureStore target) {
         for (List<EntityChange> page = scan.readEntities(); !page.isEmpty(); page = scan.readEntities()) {
             awaitResult(target.importEntities(scan.readLayouts(), page));
@@ -277,17 +290,8 @@ public abstract class FeatureStoreContract {
     @Test
     void importAndScanKeepRevisionsEventTimesTombstonesAndExpiry(@TempDir Path transferDirectory) {
         String sourceUri = "sqlite:" + transferDirectory.resolve("source");
-        long nowMillis = System.currentTimeMillis();
         try (FeatureStore source = FeatureStore.open(sourceUri)) {
-            var _ = source.writeRows(
-                    USER, createWrites(-1, 1, packValues(Feature.of("age", USER, ValueType.INT32), 30)));
-            var _ = source.writeRows(CANDIDATE, createWrites(0, 3000, createGroup("tags", new long[100])));
-            awaitResult(source.submitRows(
-                            CANDIDATE,
-                            List.of(
-                                    createEvent(1, nowMillis, Map.of("stats", 3600L), createGroup("stats", 1)),
-                                    new EntityDeletion(2, nowMillis)))
-                    .outcomes());
+            writeEveryKindOfEntity(source);
 
             try (StoreScan scan = source.openScan()) {
                 importEntities(scan, store);

@@ -1,8 +1,12 @@
 package io.trimfan.systemtest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
 import io.grpc.EquivalentAddressGroup;
 import io.grpc.ManagedChannel;
 import io.grpc.NameResolver;
@@ -17,16 +21,22 @@ import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.Node;
 import io.trimfan.launcher.NodeRole;
+import io.trimfan.launcher.StoreSpec;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The client is a stock gRPC channel that balances over both roots. It has no retry policy. */
 class RollingRestartTest {
@@ -44,32 +54,88 @@ class RollingRestartTest {
         try (TestCluster cluster = TestCluster.start(1, spec -> spec.rootCount(2))) {
             LocalCluster processes = cluster.getProcesses();
             SampleData.deployModel(cluster);
-            ManagedChannel channel = openBalancedChannel(processes.getNodes(NodeRole.ROOT));
-            try (ScheduledExecutorService clients = Executors.newScheduledThreadPool(CLIENT_THREAD_COUNT)) {
-                for (int i = 0; i < CLIENT_THREAD_COUNT; i++) {
-                    var _ = clients.scheduleWithFixedDelay(() -> sendRequest(channel), 0, 2, TimeUnit.MILLISECONDS);
-                }
-                waitForTraffic(cluster, "r0");
-                waitForTraffic(cluster, "r1");
-                for (Node leaf : processes.getNodes(NodeRole.LEAF)) {
-                    processes.restartNode(leaf.id());
-                }
-                for (Node root : processes.getNodes(NodeRole.ROOT)) {
-                    processes.restartNode(root.id());
-                    // The channel reconnects after a backoff, and until then it depends on the other root.
-                    waitForTraffic(cluster, root.id());
-                }
-            } finally {
-                channel.shutdownNow();
-            }
-            assertThat(failures.stream().distinct().limit(5))
-                    .as("%d failed requests", failures.size())
-                    .isEmpty();
+            runUnderLoad(cluster, () -> {
+                processes.getNodes(NodeRole.LEAF).forEach(leaf -> processes.restartNode(leaf.id()));
+                restartRoots(cluster, processes);
+            });
             for (Node leaf : processes.getNodes(NodeRole.LEAF)) {
                 assertThat(cluster.readMetric(leaf.id(), "trimfan_leaf_scored_requests_total"))
                         .isPositive();
             }
         }
+    }
+
+    @Test
+    void movingToTheReplicatedStoreUnderLoadLosesNoRequest(@TempDir Path directory) throws Exception {
+        String oldUri = "sqlite:" + directory.resolve("old.db");
+        int port = TestCluster.findFreePort();
+        int adminPort = TestCluster.findFreePort();
+        String newUri = "trimfan://127.0.0.1:" + port;
+        Process store = Cli.startCommand(
+                directory.resolve("store.log"),
+                "store",
+                "--members=127.0.0.1:%d:%d:%d".formatted(port, TestCluster.findFreePort(), adminPort),
+                "--data-directory=" + directory.resolve("store"));
+        try (TestCluster cluster =
+                TestCluster.start(1, spec -> spec.rootCount(2).featureStore(new StoreSpec.External(oldUri)))) {
+            SampleData.deployModel(cluster);
+            JsonNode revisions = cluster.scoreJson(SampleData.REQUEST).get("candidate_revisions");
+            await().atMost(TestCluster.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> fetchMetrics(adminPort).contains("trimfan_store_writable{shard=\"0\"} 1"));
+            Path clusterDirectory = cluster.getProcesses().getSpec().directory();
+            Path manifest = clusterDirectory.resolve("state/nodes.yaml");
+
+            runUnderLoad(cluster, () -> {
+                cluster.runCommand("features", "copy", "--from=" + oldUri, "--to=" + newUri);
+                Files.writeString(manifest, Files.readString(manifest).replace(oldUri, newUri));
+                restartRoots(cluster, LocalCluster.open(clusterDirectory));
+            });
+
+            assertThat(fetchMetrics(adminPort)).containsPattern("trimfan_store_rows_read_total\\S* [1-9]");
+            assertThat(cluster.scoreJson(SampleData.REQUEST).get("candidate_revisions"))
+                    .isEqualTo(revisions);
+            Path backup = directory.resolve("backup");
+            cluster.runCommand("features", "backup", backup, "--feature-store=" + newUri);
+            cluster.runCommand(
+                    "features", "restore", backup, "--feature-store=sqlite:" + directory.resolve("restored.db"));
+        } finally {
+            store.destroyForcibly().waitFor();
+        }
+    }
+
+    private void runUnderLoad(TestCluster cluster, ThrowingCallable action) {
+        NameResolverProvider resolver =
+                new FixedAddresses(cluster.getProcesses().getNodes(NodeRole.ROOT));
+        NameResolverRegistry.getDefaultRegistry().register(resolver);
+        ManagedChannel channel = openBalancedChannel();
+        try (ScheduledExecutorService clients = Executors.newScheduledThreadPool(CLIENT_THREAD_COUNT)) {
+            for (int i = 0; i < CLIENT_THREAD_COUNT; i++) {
+                var _ = clients.scheduleWithFixedDelay(() -> sendRequest(channel), 0, 2, TimeUnit.MILLISECONDS);
+            }
+            waitForTraffic(cluster, "r0");
+            waitForTraffic(cluster, "r1");
+            assertThatCode(action).doesNotThrowAnyException();
+        } finally {
+            channel.shutdownNow();
+            NameResolverRegistry.getDefaultRegistry().deregister(resolver);
+        }
+        assertThat(failures.stream().distinct().limit(5))
+                .as("%d failed requests", failures.size())
+                .isEmpty();
+    }
+
+    private static void restartRoots(TestCluster cluster, LocalCluster processes) {
+        for (Node root : processes.getNodes(NodeRole.ROOT)) {
+            processes.restartNode(root.id());
+            // The channel reconnects after a backoff, and until then it depends on the other root.
+            waitForTraffic(cluster, root.id());
+        }
+    }
+
+    private static String fetchMetrics(int port) throws IOException {
+        return Resources.toString(
+                URI.create("http://127.0.0.1:" + port + "/metrics").toURL(), UTF_8);
     }
 
     private void sendRequest(ManagedChannel channel) {
@@ -93,8 +159,7 @@ class RollingRestartTest {
                 .until(() -> cluster.readMetric(rootId, "trimfan_root_required_bytes_total") > 0);
     }
 
-    private static ManagedChannel openBalancedChannel(List<Node> roots) {
-        NameResolverRegistry.getDefaultRegistry().register(new FixedAddresses(roots));
+    private static ManagedChannel openBalancedChannel() {
         return NettyChannelBuilder.forTarget("roots:///local")
                 .usePlaintext()
                 .defaultLoadBalancingPolicy("round_robin")

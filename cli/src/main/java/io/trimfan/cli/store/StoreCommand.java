@@ -56,12 +56,6 @@ public final class StoreCommand implements Callable<Integer> {
             description = "Tokens and TLS files. Required beyond loopback.")
     private @Nullable Path credentialsFile;
 
-    @Option(
-            names = "--cache-megabytes",
-            paramLabel = "N",
-            description = "The limit of the off-heap cache of rows. Default: 256.")
-    private int cacheMegabytes = 256;
-
     // Fault tests lower this, so that short runs purge the log and install snapshots.
     @Option(names = "--snapshot-megabytes", hidden = true)
     private int snapshotMegabytes = 256;
@@ -80,7 +74,6 @@ public final class StoreCommand implements Callable<Integer> {
                 dataDirectory,
                 host,
                 Credentials.load(credentialsFile),
-                (long) cacheMegabytes << 20,
                 (long) snapshotMegabytes << 20,
                 !voteGuardDisabled));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));

@@ -84,9 +84,8 @@ public final class StoreTransfer {
             long endMillis = System.currentTimeMillis();
             long horizonMillis = endMillis + 4 * (endMillis - startMillis) + HORIZON_MARGIN.toMillis();
             long targetDigest = computeDigest(target::openScan, horizonMillis);
-            // The source is read last, so that a change during the target's scan is noticed too. Its own report of
-            // changes
-            // covers that last scan, but cannot tell an expiry from a write.
+            // The source is read last, so that a change during the target's scan is noticed too. Its own report
+            // of changes covers that last scan, but cannot tell an expiry from a write.
             try (StoreScan scan = source.get()) {
                 if (computeDigest(scan, horizonMillis) != targetDigest
                         || (firstExpiryMillis.get() > horizonMillis && scan.hasStoreChanged())) {

@@ -1,12 +1,10 @@
 package io.trimfan.ingest.transfer;
 
 import static io.trimfan.core.feature.Scope.CANDIDATE;
-import static io.trimfan.core.feature.Scope.USER;
-import static io.trimfan.store.FeatureStoreContract.createEvent;
 import static io.trimfan.store.FeatureStoreContract.createGroup;
 import static io.trimfan.store.FeatureStoreContract.createWrites;
-import static io.trimfan.store.FeatureStoreContract.packValues;
 import static io.trimfan.store.FeatureStoreContract.scanEntities;
+import static io.trimfan.store.FeatureStoreContract.writeEveryKindOfEntity;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +13,6 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.node.Credentials;
-import io.trimfan.store.EntityDeletion;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
@@ -23,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -49,15 +45,7 @@ class StoreTransferTest {
 
     @Test
     void copyAndBackupKeepRevisionsEventTimesTombstonesAndExpiry() {
-        long nowMillis = System.currentTimeMillis();
-        var _ = source.writeRows(USER, createWrites(-1, 1, packValues(Feature.of("age", USER, ValueType.INT32), 30)));
-        var _ = source.writeRows(CANDIDATE, createWrites(0, 3000, createGroup("tags", new long[100])));
-        awaitResult(source.submitRows(
-                        CANDIDATE,
-                        List.of(
-                                createEvent(1, nowMillis, Map.of("stats", 3600L), createGroup("stats", 1)),
-                                new EntityDeletion(2, nowMillis)))
-                .outcomes());
+        writeEveryKindOfEntity(source);
 
         assertThat(List.of(
                         StoreTransfer.copyStores(List.of(getUri("source")), getUri("copy"), Credentials.NONE),

@@ -97,11 +97,11 @@ final class SimulatedRoot {
     private CacheMirror getMirror(Request request) {
         if (design == Design.JOURNAL_WITHOUT_BIT) {
             for (int bit = 0; bit < BIT_COUNT; bit++) {
-                mirrors.getMirror("other-" + bit, new SignatureId(0, 0), request.nowNanos);
+                mirrors.getMirror("p0", "other-" + bit, new SignatureId(0, 0), request.nowNanos);
             }
         }
         mirrors.runMaintenance(request.nowNanos);
-        CacheMirror mirror = mirrors.getMirror("leaf", request.signatureId, request.nowNanos);
+        CacheMirror mirror = mirrors.getMirror("p0", "leaf", request.signatureId, request.nowNanos);
         totals.resetCount += latestMirror == null || mirror.equals(latestMirror) ? 0 : 1;
         latestMirror = mirror;
         return mirror;

@@ -7,16 +7,19 @@ import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.reuse.ReuseFormat;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 
 /** The mirrors of all leaves of one root, which share a {@link RowDirectory}. Thread-safe. See journal/row-reuse.md. */
 public final class CacheMirrors {
-    /** A request fetches the values of every row that a mirror used within this time lacks. */
+    /** A request fetches the values of every row that a mirror of its partitions used within this time lacks. */
     private static final long ACTIVE_NANOS = SECONDS.toNanos(3);
 
     /** How long a rollback finds its mirrors again, unless their bits are needed. */
@@ -28,13 +31,18 @@ public final class CacheMirrors {
     /** Takes about 20 microseconds. */
     private static final int SWEEP_STEP = 4_096;
 
-    private record Key(String leafId, SignatureId signatureId) {}
+    private record Key(String partition, String leafId, SignatureId signatureId) {}
+
+    /** Tells which rows some leaves may lack. */
+    public interface RowFilter {
+        boolean isRowNeeded(long entityId, long revision);
+    }
 
     private final RowDirectory directory;
     private final Map<Key, CacheMirror> mirrors = new ConcurrentHashMap<>();
 
-    /** The bits of the active mirrors, or null if a request may need the values of any row. */
-    private volatile long @Nullable [] activeMask;
+    /** The bits of each partition's active mirrors. They are empty if one has no bit, and so may need any row. */
+    private volatile Map<String, BitSet> activeBitsByPartition = Map.of();
 
     // The lock guards the fields below. A bit is free, then in use, then released, then being swept, then free again.
     private final Lock lock = new ReentrantLock();
@@ -52,8 +60,8 @@ public final class CacheMirrors {
         trafficStartNanos = nowNanos;
     }
 
-    public CacheMirror getMirror(String leafId, SignatureId signatureId, long nowNanos) {
-        Key key = new Key(leafId, signatureId);
+    public CacheMirror getMirror(String partition, String leafId, SignatureId signatureId, long nowNanos) {
+        Key key = new Key(partition, leafId, signatureId);
         CacheMirror mirror = mirrors.get(key);
         if (mirror != null && !mirror.isRetired() && nowNanos - mirror.lastUseNanos < REVIEW_INTERVAL_NANOS) {
             return mirror;
@@ -66,10 +74,23 @@ public final class CacheMirrors {
         }
     }
 
-    /** Whether a leaf that is getting requests may lack this row. */
-    public boolean isRowNeeded(long entityId, long revision) {
-        long[] mask = activeMask;
-        return mask == null || !directory.hasAllBits(ReuseFormat.hashKey(entityId, revision), mask);
+    /** Selects the rows that any leaf of {@code partitions} that is getting requests may lack, so a hedge has its rows too. */
+    public RowFilter createFilter(List<String> partitions) {
+        Map<String, BitSet> bitsByPartition = activeBitsByPartition;
+        BitSet bits = new BitSet(RowDirectory.BIT_COUNT);
+        for (String partition : partitions) {
+            BitSet partitionBits = bitsByPartition.get(partition);
+            if (partitionBits != null) {
+                if (partitionBits.isEmpty()) {
+                    return (_, _) -> true;
+                }
+                bits.or(partitionBits);
+            }
+        }
+        long[] mask = toMask(bits);
+        return bits.isEmpty()
+                ? (_, _) -> true
+                : (entityId, revision) -> !directory.hasAllBits(ReuseFormat.hashKey(entityId, revision), mask);
     }
 
     /** Does a bounded share of releasing idle mirrors and of clearing their bits. Call it once per request. */
@@ -101,7 +122,7 @@ public final class CacheMirrors {
         }
         mirror.lastUseNanos = nowNanos;
         if (inactive) {
-            updateActiveMask(nowNanos);
+            updateActiveBits(nowNanos);
         }
         return mirror;
     }
@@ -124,7 +145,7 @@ public final class CacheMirrors {
                 iterator.remove();
             }
         }
-        updateActiveMask(nowNanos);
+        updateActiveBits(nowNanos);
     }
 
     private void releaseMirror(CacheMirror mirror) {
@@ -134,18 +155,22 @@ public final class CacheMirrors {
         }
     }
 
-    private void updateActiveMask(long nowNanos) {
-        BitSet bits = new BitSet();
-        for (CacheMirror mirror : mirrors.values()) {
+    private void updateActiveBits(long nowNanos) {
+        Map<String, BitSet> bitsByPartition = new HashMap<>();
+        Set<String> unmirroredPartitions = new HashSet<>();
+        mirrors.forEach((key, mirror) -> {
             if (isActive(mirror, nowNanos)) {
                 if (mirror.getBit() == CacheMirror.NO_BIT) {
-                    activeMask = null;
-                    return;
+                    unmirroredPartitions.add(key.partition);
+                } else {
+                    bitsByPartition
+                            .computeIfAbsent(key.partition, _ -> new BitSet())
+                            .set(mirror.getBit());
                 }
-                bits.set(mirror.getBit());
             }
-        }
-        activeMask = bits.isEmpty() ? null : toMask(bits);
+        });
+        unmirroredPartitions.forEach(partition -> bitsByPartition.put(partition, new BitSet()));
+        activeBitsByPartition = bitsByPartition;
     }
 
     private void sweepDirectory() {

@@ -224,7 +224,8 @@ final class PartitionCall implements Attempt.Listener {
         TransferPolicy policy = context.engine().transfers();
         Transfer transfer = untrimmed
                 ? policy.selectUntrimmed(version.signature())
-                : policy.selectTransfer(connection, version.signature(), account, context.payloads(), startNanos);
+                : policy.selectTransfer(
+                        target.partition(), connection, version.signature(), account, context.payloads(), startNanos);
         if (kind == AttemptKind.HEDGE && !tryPayForHedge(transfer, account)) {
             account.close();
             return;

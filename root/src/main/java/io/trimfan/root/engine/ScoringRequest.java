@@ -89,7 +89,7 @@ final class ScoringRequest implements FanOut.Listener {
         }
         ValueDemand demand = restartCount > 0 || query.keepsValues()
                 ? ValueDemand.ALWAYS
-                : context.transfers().predictDemand(query.candidateIds().length, startNanos);
+                : context.transfers().predictDemand(targets, query.candidateIds().length, startNanos);
         RowCache.RequestLookup lookup =
                 context.rowCache().lookUpRequest(query.userId(), query.candidateIds(), groups, demand, startNanos);
         RowLookup user = lookup.user();

@@ -3,6 +3,7 @@ package io.trimfan.root.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.reuse.root.CacheMirror;
@@ -14,6 +15,9 @@ import io.trimfan.root.replica.ClusterView;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.transport.Frame;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +38,7 @@ final class TransferPolicy {
     private static final int PROBE_COST_FACTOR = 3;
 
     /**
-     * How long requests fetch the values of all their rows after a frame of more than half the required bytes. A request that
+     * How long the requests for a partition fetch the values of all their rows after a frame of more than half the required bytes. A request that
      * fetches fewer may have to start again, and sending such a frame twice would exceed the byte bound.
      */
     private static final long FULL_FETCH_PERIOD_NANOS = SECONDS.toNanos(1);
@@ -46,22 +50,27 @@ final class TransferPolicy {
     private final EngineSettings settings;
     private final ClusterView view;
     private final CacheMirrors mirrors;
-    private volatile long lastLargeFrameNanos;
+    private final Map<String, Long> largeFrameNanosByPartition = new ConcurrentHashMap<>();
+    private final long startNanos;
 
     TransferPolicy(EngineSettings settings, ClusterView view, long mirrorBytes, long nowNanos) {
         this.settings = settings;
         this.view = view;
         mirrors = new CacheMirrors(mirrorBytes, nowNanos);
-        lastLargeFrameNanos = nowNanos;
+        startNanos = nowNanos;
     }
 
-    /** Predicts the rows whose values a request will send. A row that it overlooks costs a second fetch. */
-    ValueDemand predictDemand(int candidateCount, long nowNanos) {
+    /** Predicts the rows whose values a request will send to {@code targets}. A row that it overlooks costs a second fetch. */
+    ValueDemand predictDemand(List<PartitionTarget> targets, int candidateCount, long nowNanos) {
         requestCount.incrementAndGet();
         mirrors.runMaintenance(nowNanos);
-        return candidateCount < MIN_REUSE_CANDIDATE_COUNT || nowNanos - lastLargeFrameNanos < FULL_FETCH_PERIOD_NANOS
+        List<String> partitions = Lists.transform(targets, PartitionTarget::partition);
+        boolean expectsLargeFrame = partitions.stream()
+                .anyMatch(partition -> nowNanos - largeFrameNanosByPartition.getOrDefault(partition, startNanos)
+                        < FULL_FETCH_PERIOD_NANOS);
+        return candidateCount < MIN_REUSE_CANDIDATE_COUNT || expectsLargeFrame
                 ? ValueDemand.ALWAYS
-                : mirrors::isRowNeeded;
+                : mirrors.createFilter(partitions)::isRowNeeded;
     }
 
     Transfer selectUntrimmed(Signature signature) {
@@ -70,6 +79,7 @@ final class TransferPolicy {
 
     /** Selects the first frame of an attempt. A reuse frame is reserved in {@code account}, with a plain one to repair it. */
     Transfer selectTransfer(
+            String partition,
             LeafConnection connection,
             Signature signature,
             ByteBudget.Account account,
@@ -77,11 +87,11 @@ final class TransferPolicy {
             long nowNanos) {
         if (payloads.getSnapshot().getCandidateCount() >= MIN_REUSE_CANDIDATE_COUNT
                 && payloads.readsStoredCandidates(signature)) {
-            Transfer reuse = planReuse(connection, signature, account, payloads, nowNanos);
+            Transfer reuse = planReuse(partition, connection, signature, account, payloads, nowNanos);
             if (reuse != null) {
                 return reuse;
             }
-            lastLargeFrameNanos = nowNanos;
+            largeFrameNanosByPartition.put(partition, nowNanos);
         }
         return settings.trimming() ? new PlainTransfer(signature, null) : selectUntrimmed(signature);
     }
@@ -107,6 +117,7 @@ final class TransferPolicy {
     }
 
     private @Nullable Transfer planReuse(
+            String partition,
             LeafConnection connection,
             Signature signature,
             ByteBudget.Account account,
@@ -131,7 +142,7 @@ final class TransferPolicy {
         if (requestCount.get() <= START_REQUEST_COUNT) {
             connection.getByteBudget().addInitialCredit(requiredBytes);
         }
-        CacheMirror mirror = mirrors.getMirror(connection.getLeafId(), signature.getId(), nowNanos);
+        CacheMirror mirror = mirrors.getMirror(partition, connection.getLeafId(), signature.getId(), nowNanos);
         BitSet unknownRows = mirror.findUnknownRows(rows.getKeys());
         // While the leaf holds many rows that this root does not know of, asking first is cheaper than sending them.
         double expectedHitCount = Math.min(mirror.getUnknownHitCount(), unknownRows.cardinality());
@@ -140,7 +151,7 @@ final class TransferPolicy {
         long size =
                 rows.estimateSize(unknownRows.cardinality() - (probe ? expectedHitCount : 0)) + (probe ? minSize : 0);
         if (size > requiredBytes / 2) {
-            lastLargeFrameNanos = nowNanos;
+            largeFrameNanosByPartition.put(partition, nowNanos);
         }
         return account.tryReserveFrames(requiredBytes, size, requiredBytes)
                 ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, false)

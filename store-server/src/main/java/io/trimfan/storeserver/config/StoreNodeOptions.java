@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
  * @param self one of the {@code founders}, or a node that starts as a listener
  * @param founders the voters that the store is created with, in order of ID
  * @param host the address to listen on
- * @param cacheBytes the limit of RocksDB's block cache
  * @param snapshotBytes how much log is applied between two snapshots
  * @param voteGuard false only to show that a check detects lost writes
  */
@@ -25,7 +24,6 @@ public record StoreNodeOptions(
         Path dataDirectory,
         String host,
         Credentials credentials,
-        long cacheBytes,
         long snapshotBytes,
         boolean voteGuard) {
     public static final int VOTERS_PER_SHARD = 3;
@@ -38,10 +36,8 @@ public record StoreNodeOptions(
                     "shard=%d, expected 0 to %d",
                     self.shard(), founders.getLast().shard());
         }
-        if (cacheBytes < 0 || snapshotBytes < 0) {
-            throw invalidArgument(
-                    "the cache has %d bytes and a snapshot interval %d, expected at least 0",
-                    cacheBytes, snapshotBytes);
+        if (snapshotBytes < 0) {
+            throw invalidArgument("snapshotBytes=%d, expected at least 0", snapshotBytes);
         }
     }
 

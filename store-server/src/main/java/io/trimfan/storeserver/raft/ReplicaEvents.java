@@ -16,7 +16,7 @@ public record ReplicaEvents(
         List<Runnable> progressListeners) {
     public static ReplicaEvents register(MeterRegistry registry, Tags tags) {
         return new ReplicaEvents(
-                registry.counter("trimfan.core.changes.applied", tags),
+                registry.counter("trimfan.store.changes.applied", tags),
                 registry.counter("trimfan.store.rows.read", tags),
                 registry.counter("trimfan.store.snapshots.installed", tags),
                 registry.counter("trimfan.store.replica.restarts", tags),

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,9 +21,9 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -40,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class Database implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
     private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final double MEMTABLE_BLOOM_RATIO = 0.02;
 
     static {
         // By default RocksDB deletes its extracted library at exit, so every killed process would leave a copy.
@@ -64,22 +66,27 @@ final class Database implements AutoCloseable {
     private final RocksDB rocks;
 
     /** Opens or creates a database, and verifies all of its files. {@code failureListener} hears of later errors. */
-    Database(Path directory, long cacheBytes, Consumer<Throwable> failureListener) throws IOException {
+    Database(Path directory, Consumer<Throwable> failureListener) throws IOException {
         this.directory = directory;
         this.failureListener = failureListener;
-        // Packed rows hardly compress, and uncompressed blocks are cheap to read from the page cache.
-        try (LRUCache cache = new LRUCache(cacheBytes);
-                BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+        // Packed rows hardly compress. Uncompressed blocks are read in place from the page cache, which is cheaper than
+        // a
+        // block cache even when that hits. See journal/raft-store.md.
+        try (BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
                 Options options = new Options()) {
             options.setCreateIfMissing(true)
                     .setCompressionType(CompressionType.NO_COMPRESSION)
+                    .setAllowMmapReads(true)
                     .setMaxWriteBufferNumber(3)
+                    // Most reads are of rows that no memtable has. This spares them a search of each.
+                    .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
+                    .setMemtableWholeKeyFiltering(true)
                     .setMaxBackgroundJobs(3)
                     .setBytesPerSync(1 << 20)
                     .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                     .setAvoidFlushDuringShutdown(true)
                     .setTableFormatConfig(
-                            new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
+                            new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
             rocks = RocksDB.open(options, directory.toString());
         } catch (RocksDBException e) {
             throw new IOException("cannot open the rows: " + e.getMessage(), e);
@@ -104,6 +111,28 @@ final class Database implements AutoCloseable {
     byte @Nullable [] readValue(byte[] key) {
         try {
             return rocks.get(key);
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
+    }
+
+    /** Returns null for each key without a value. Throws if the values have more than {@code maxBytes}. */
+    byte[] @Nullable [] readValues(List<byte[]> keys, long maxBytes) {
+        byte[] @Nullable [] values = new byte[keys.size()][];
+        try (ReadOptions options = new ReadOptions().setValueSizeSoftLimit(maxBytes)) {
+            List<byte[]> batch = keys.isEmpty() ? List.of() : rocks.multiGetAsList(options, keys);
+            long byteCount = 0;
+            for (int index = 0; index < values.length; index++) {
+                // multiGetAsList also returns null for a damaged block and past the limit. Only get throws.
+                byte[] value = batch.get(index) != null ? batch.get(index) : rocks.get(keys.get(index));
+                values[index] = value;
+                byteCount += value == null ? 0 : value.length;
+                if (byteCount > maxBytes) {
+                    throw new TrimfanException(
+                            Code.TOO_LARGE, "%d rows have more than the limit of %d bytes", keys.size(), maxBytes);
+                }
+            }
+            return values;
         } catch (RocksDBException e) {
             throw reportFailure(e);
         }

@@ -1,8 +1,6 @@
 package io.trimfan.storeserver.state;
 
 import io.trimfan.core.Bytes;
-import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
@@ -10,6 +8,7 @@ import io.trimfan.storeserver.state.ShardReplica.Proof;
 import io.trimfan.storeserver.state.ShardReplica.Scan;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,19 +22,15 @@ public final class ShardReader implements AutoCloseable {
 
     public byte[] @Nullable [] readRows(Scope[] scopes, long[] ids) {
         byte[] @Nullable [] rows = new byte[ids.length][];
-        long byteCount = 0;
+        byte[] @Nullable [] values = database.readValues(
+                IntStream.range(0, ids.length)
+                        .mapToObj(index -> Keys.ofEntity(scopes[index], ids[index]))
+                        .toList(),
+                Bytes.MAX_BUFFER_SIZE);
         for (int index = 0; index < ids.length; index++) {
-            StoredEntity entity = StoredEntity.decode(database.readValue(Keys.ofEntity(scopes[index], ids[index])));
+            StoredEntity entity = StoredEntity.decode(values[index]);
             if (entity.hasRow()) {
                 rows[index] = entity.row();
-                byteCount += entity.row().length;
-            }
-            if (byteCount > Bytes.MAX_BUFFER_SIZE) {
-                throw new TrimfanException(
-                        Code.TOO_LARGE,
-                        "%d rows have more than the limit of %d bytes",
-                        ids.length,
-                        Bytes.MAX_BUFFER_SIZE);
             }
         }
         return rows;

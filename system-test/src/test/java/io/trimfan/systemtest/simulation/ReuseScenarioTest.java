@@ -6,14 +6,17 @@ import static io.trimfan.systemtest.simulation.ReuseFixture.SMALL_ROOT_CACHE_BYT
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.reuse.ReuseFormat;
+import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,34 @@ class ReuseScenarioTest {
         assertThat(results)
                 .noneMatch(result ->
                         result.snapshot().candidates().findRowsWithoutValues().isEmpty());
+    }
+
+    @Test
+    void plainFramesOfOneModelDoNotMakeRequestsForAnotherFetchValues() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        Feature narrow = cluster.registry.getState().catalog().getFeatures().stream()
+                .filter(feature -> feature.scope() == Scope.CANDIDATE && feature.isScalar())
+                .findFirst()
+                .orElseThrow();
+        cluster.registry.promoteCanary("share");
+        cluster.registry.startCanary("share", cluster.registry.publishVersion("share", narrow::equals), 100);
+        cluster.events.advanceMillis(2000);
+        var _ = scoreModel("share");
+
+        for (int round = 0; round < 10; round++) {
+            assertThat(scoreModel("share")
+                            .snapshot()
+                            .candidates()
+                            .findRowsWithoutValues()
+                            .isEmpty())
+                    .isTrue();
+            assertThat(scoreModel("click")
+                            .snapshot()
+                            .candidates()
+                            .findRowsWithoutValues()
+                            .isEmpty())
+                    .isFalse();
+        }
     }
 
     @Test
@@ -176,6 +207,26 @@ class ReuseScenarioTest {
         fixture.deployVersions(_ -> true);
         cluster.forEachProcess(process -> process.hasStragglers = false);
         runCompleteTraffic(6000);
+    }
+
+    private ScoreResult scoreModel(String model) {
+        ScoreQuery all =
+                cluster.requestFactory.apply(ScoreQuery.DEFAULT_TIMEOUT).getQuery();
+        ScoringEngine engine = cluster.roots.getFirst().engine();
+        CompletableFuture<ScoreResult> result = engine.score(
+                new ScoreQuery(
+                        all.userId(),
+                        all.candidateIds(),
+                        all.features(),
+                        all.timeout(),
+                        List.of(),
+                        List.of(model),
+                        List.of(),
+                        false),
+                engine.tryAdmit());
+        cluster.events.advanceMillis(all.timeout().toMillis());
+        assertThat(result.resultNow()).matches(CheckedRequest::isComplete);
+        return result.resultNow();
     }
 
     private void restartPartition() {

@@ -133,15 +133,14 @@ final class StoreNodes {
         Disk disk = new Disk(nodeName);
         // Even shards purge their log every few entries, so a replica catches up by snapshot there, and by log
         // elsewhere.
-        String command =
-                "store --id=%d --members=%s --data-directory=%s --cache-megabytes=16 --snapshot-megabytes=%d%s %s"
-                        .formatted(
-                                id,
-                                formatMembers(),
-                                disk.getDataDirectory(),
-                                shard % 2,
-                                listenerOptions,
-                                String.join(" ", options));
+        String command = "store --id=%d --members=%s --data-directory=%s --snapshot-megabytes=%d%s %s"
+                .formatted(
+                        id,
+                        formatMembers(),
+                        disk.getDataDirectory(),
+                        shard % 2,
+                        listenerOptions,
+                        String.join(" ", options));
         return new StoreNode(
                 id, shard, new NodeProcess(installation, nodeName, host, StoreNode.ADMIN_PORT, command), disk);
     }

@@ -1,0 +1,71 @@
+package io.trimfan.storeserver.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A batched read must never report a row that it could not read as absent. */
+final class DatabaseTest {
+    private static final int VALUE_BYTES = 1000;
+
+    private final List<byte[]> keys = IntStream.range(0, 100)
+            .mapToObj(index -> new byte[] {100, (byte) index})
+            .toList();
+    private final List<Throwable> failures = new ArrayList<>();
+
+    @TempDir
+    private Path directory;
+
+    @AutoClose
+    private Database database;
+
+    @BeforeEach
+    void fillDatabase() throws IOException {
+        database = new Database(directory.resolve("rows"), failures::add);
+        keys.forEach(key -> database.writeValues(Map.of(ByteBuffer.wrap(key), new byte[VALUE_BYTES])));
+        var _ = database.createCheckpoint(directory.resolve("checkpoint"));
+    }
+
+    @Test
+    void readPastTheLimitIsRefusedAndIsNoDiskFailure() {
+        assertThat(Arrays.asList(database.readValues(keys, 100 * VALUE_BYTES + 1)))
+                .hasSize(100)
+                .doesNotContainNull();
+
+        assertThatThrownBy(() -> database.readValues(keys, 10 * VALUE_BYTES))
+                .hasMessageContaining("more than the limit");
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void damageAfterOpeningFailsTheRead() throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("rows"));
+                RandomAccessFile table = new RandomAccessFile(
+                        files.filter(file -> file.toString().endsWith(".sst"))
+                                .findAny()
+                                .orElseThrow()
+                                .toFile(),
+                        "rw")) {
+            table.seek(50 * VALUE_BYTES);
+            table.writeLong(-1);
+        }
+
+        assertThatThrownBy(() -> database.readValues(keys, Long.MAX_VALUE)).hasMessageContaining("disk failed");
+        assertThat(failures).hasSize(1);
+    }
+}
