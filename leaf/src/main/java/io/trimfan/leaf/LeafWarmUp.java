@@ -21,9 +21,8 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.node.Credentials;
-import io.trimfan.node.JitCompiler;
 import io.trimfan.node.Metrics;
-import io.trimfan.node.WarmUpBudget;
+import io.trimfan.node.WarmUpRunner;
 import io.trimfan.reuse.warmup.ReuseWarmUp;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Link;
@@ -92,9 +91,9 @@ final class LeafWarmUp implements LinkListener {
     }
 
     static void warmUpRowReuse() {
-        WarmUpBudget budget = WarmUpBudget.start(MAX_CPU_TIME, TIMEOUT);
-        ReuseWarmUp.decodeRequests();
-        budget.logUsage("row reuse");
+        try (var _ = WarmUpRunner.start("row reuse", MAX_CPU_TIME, TIMEOUT)) {
+            ReuseWarmUp.decodeRequests();
+        }
     }
 
     /** Runs with the leaf's first model, because code compiled for another kind of scorer would be discarded. */
@@ -120,14 +119,14 @@ final class LeafWarmUp implements LinkListener {
                 0,
                 0,
                 Payload.create(FRAGMENTED_PAYLOAD_SIZE, _ -> {})));
-        WarmUpBudget budget = WarmUpBudget.start(MAX_CPU_TIME, TIMEOUT);
-        // The second session's handshake and first frames are then profiled too, as a real connection's will be.
-        new LeafWarmUp(model, frames).sendFrames(FRAME_COUNT / 8, budget);
-        new LeafWarmUp(model, frames).sendFrames(FRAME_COUNT, budget);
-        budget.logUsage("scoring");
+        try (WarmUpRunner runner = WarmUpRunner.start("scoring", MAX_CPU_TIME, TIMEOUT)) {
+            // The second session's handshake and first frames are then profiled too, as a real connection's will be.
+            new LeafWarmUp(model, frames).sendFrames(FRAME_COUNT / 8, runner);
+            new LeafWarmUp(model, frames).sendFrames(FRAME_COUNT, runner);
+        }
     }
 
-    void sendFrames(int frameCount, WarmUpBudget budget) {
+    void sendFrames(int frameCount, WarmUpRunner runner) {
         MeterRegistry meters = Metrics.createRegistry();
         try (RowAssembler rows = new RowAssembler(ReuseWarmUp.CACHE_CAPACITY, 0, meters);
                 EventLoops eventLoops = new EventLoops(NAME, 1)) {
@@ -146,13 +145,14 @@ final class LeafWarmUp implements LinkListener {
             new NettyConnector(scheduler, null, CongestionControl.SYSTEM).connect("127.0.0.1:" + port, this);
             waitForLeaf();
 
-            for (int index = 0; index < frameCount && !budget.isExhausted(); index++) {
+            runner.repeatCall(frameCount, 1, index -> {
                 exchangeFrame();
                 if (index % FRAMES_PER_ROLLOUT == 0) {
                     rollOutAndBack();
                 }
-            }
-            JitCompiler.waitUntilIdle(this::exchangeFrame, budget);
+                return true;
+            });
+            runner.waitForCompiler(this::exchangeFrame);
         }
     }
 

@@ -2,7 +2,7 @@ package io.trimfan.leaf;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.trimfan.node.WarmUpBudget;
+import io.trimfan.node.WarmUpRunner;
 import io.trimfan.transport.FakeLink;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.netty.EventLoops;
@@ -38,7 +38,7 @@ class LeafWarmUpTest {
     }
 
     private static void assertWarmUpFails(LeafWarmUp warmUp) {
-        WarmUpBudget budget = WarmUpBudget.start(Duration.ofMinutes(1), Duration.ofMinutes(1));
-        assertThatThrownBy(() -> warmUp.sendFrames(10, budget)).hasMessageContaining("the warm-up connection closed");
+        WarmUpRunner runner = WarmUpRunner.start("test", Duration.ofMinutes(1), Duration.ofMinutes(1));
+        assertThatThrownBy(() -> warmUp.sendFrames(10, runner)).hasMessageContaining("the warm-up connection closed");
     }
 }

@@ -104,7 +104,7 @@ public final class RootServer implements AutoCloseable {
         long feedDeadlineNanos =
                 System.nanoTime() + (store.subscribe(engine.getRowCache()) ? FEED_TIMEOUT.toNanos() : 0);
         if (node.warmUp()) {
-            RootWarmUp.warmUp(settings, settings.rowReuse().isEnabled(node.isLoopback()), RowSource.of(store), senders);
+            RootWarmUp.warmUp(settings, settings.rowReuse().isEnabled(node.isLoopback()), engine, store, senders);
         }
         logger.info("Reading the registry at {}", node.registry());
         while (!engine.isReady()

@@ -19,9 +19,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.node.Credentials;
-import io.trimfan.node.JitCompiler;
 import io.trimfan.node.Role;
-import io.trimfan.node.WarmUpBudget;
+import io.trimfan.node.WarmUpRunner;
 import io.trimfan.root.api.call.ApiMethod;
 import io.trimfan.root.api.call.ScoreHandler;
 import io.trimfan.root.api.grpc.GrpcCodec;
@@ -30,33 +29,22 @@ import io.trimfan.root.api.http.ClientPort;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoringService;
 import io.trimfan.root.status.TrafficWindow;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.transport.netty.CongestionControl;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 
 /** Loads and JIT-compiles the client API's request path, so that a root's first real calls meet their deadlines. */
 public final class ApiWarmUp {
-    private static final int MAX_CALL_COUNT = 12_000;
+    /** Concurrent calls also take the contended branches, which C2 would omit otherwise. */
     private static final int CALLER_COUNT = 3;
-    /** Enough for all calls with 4 cores or more. With fewer, that would delay the start too long. */
-    private static final Duration MAX_CPU_TIME =
-            Duration.ofSeconds(15).multipliedBy(Math.min(4, Runtime.getRuntime().availableProcessors()));
 
-    private static final Duration MAX_REFUSAL_CPU_TIME = MAX_CPU_TIME.dividedBy(10);
-    /** The launcher waits 3 minutes for a node, and the Kubernetes startup probe 5. */
-    private static final Duration TIMEOUT = Duration.ofMinutes(1);
-
-    private static final Duration REFUSAL_TIMEOUT = TIMEOUT.dividedBy(4);
+    private static final HostAndPort LOOPBACK_ADDRESS = HostAndPort.fromParts("127.0.0.1", 0);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
-    private static final int GRPC_CALLS_PER_JSON_CALL = 15;
+    private static final int CALLS_PER_JSON_CALL = 16;
 
     /** Several HTTP/2 frames, like a large request. */
     private static final int REFUSED_BODY_LENGTH = 40_000;
@@ -69,19 +57,26 @@ public final class ApiWarmUp {
 
     private ApiWarmUp() {}
 
-    /**
-     * Sends {@code queries} to {@code service} repeatedly, as real gRPC and JSON calls through a private loopback port
-     * with a token of its own. The service need not be ready. Blocks for a bounded time, and throws if an admitted call
-     * fails.
-     */
-    public static void warmUp(ScoringService service, List<ScoreQuery> queries) {
-        WarmUpBudget budget = WarmUpBudget.start(MAX_CPU_TIME, TIMEOUT);
-        warmUp(service, queries, MAX_CALL_COUNT, budget);
-        budget.logUsage("the client API");
+    /** Starts and stops a private server, so that its classes are loaded before the warm-up compiles their callers. */
+    public static void loadServerClasses(ScoringService service, FeatureStore store) {
+        ApiServer.start(
+                        LOOPBACK_ADDRESS,
+                        CongestionControl.SYSTEM,
+                        Credentials.generate(null),
+                        service,
+                        store,
+                        new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                        null,
+                        null)
+                .close();
     }
 
-    /** Sends calls until {@code callCount} are scored or {@code budget} is exhausted. */
-    static void warmUp(ScoringService service, List<ScoreQuery> queries, int callCount, WarmUpBudget budget) {
+    /**
+     * Sends {@code queries} to {@code service} repeatedly, as real gRPC and JSON calls through a private loopback port
+     * with a token of its own. The service need not be ready. Blocks until {@code callCount} calls are scored or
+     * {@code runner} reaches a limit, and throws if an admitted call fails.
+     */
+    public static void warmUp(ScoringService service, List<ScoreQuery> queries, int callCount, WarmUpRunner runner) {
         Credentials credentials = Credentials.generate(null);
         MeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         AtomicBoolean accepting = new AtomicBoolean();
@@ -89,7 +84,7 @@ public final class ApiWarmUp {
         ApiMethod method =
                 ApiServer.createScoreMethod(new ScoreHandler(service, accepting::get, registry, traffic, null, null));
         try (ClientPort port = new ClientPort(
-                HostAndPort.fromParts("127.0.0.1", 0),
+                LOOPBACK_ADDRESS,
                 null,
                 (builder, _) -> ApiServer.addMethodRoutes(
                         builder, List.of(method), new Authorizer(credentials), registry, traffic))) {
@@ -106,54 +101,32 @@ public final class ApiWarmUp {
                         .build();
                 HttpData refusedBody = HttpData.wrap(new byte[REFUSED_BODY_LENGTH]);
                 List<Call> calls = new ArrayList<>();
+                // The JSON codec has no vector code, so one query suffices to take it out of the interpreter.
+                byte[] jsonBody = ScoreRequests.toJson(queries.getFirst());
                 for (ScoreQuery query : queries) {
+                    if (calls.size() % CALLS_PER_JSON_CALL == 0) {
+                        calls.add(() -> checkScored(jsonClient.post(method.jsonPath(), jsonBody)));
+                    }
                     HttpData grpcBody = GrpcCodec.frameMessage(ScoreRequests.toProtobuf(query));
-                    byte[] jsonBody = ScoreRequests.toJson(query);
-                    calls.add(() -> checkScored(jsonClient.post(method.jsonPath(), jsonBody)));
-                    calls.addAll(Collections.nCopies(
-                            GRPC_CALLS_PER_JSON_CALL, () -> checkScored(grpcClient.execute(grpcHeaders, grpcBody))));
+                    calls.add(() -> checkScored(grpcClient.execute(grpcHeaders, grpcBody)));
                 }
-                warmUpRefusals(callCount, () -> grpcClient.execute(grpcHeaders, refusedBody));
+                // Interpreted refusals would stall the admitted calls when overload begins.
+                runner.repeatCall(callCount / 2, CALLER_COUNT, _ -> {
+                    grpcClient.execute(grpcHeaders, refusedBody);
+                    return true;
+                });
                 accepting.set(true);
-                // Loads the classes of both protocols, even if the budget is exhausted.
+                // Loads the classes of both protocols, even if the runner has reached a limit.
                 calls.subList(0, 2).forEach(Call::sendRequest);
-                repeatCalls(calls, callCount, budget);
-                JitCompiler.waitUntilIdle(calls.get(1)::sendRequest, budget);
+                runner.repeatCall(
+                        callCount,
+                        CALLER_COUNT,
+                        index -> calls.get(index % calls.size()).sendRequest());
+                runner.waitForCompiler(calls.get(1)::sendRequest);
             } finally {
                 // Waiting would add the two-second quiet period of the client's event loop to the root's start.
                 var _ = factory.closeAsync();
             }
-        }
-    }
-
-    // Overload arrives suddenly, and interpreted refusals would stall the admitted calls on the same threads.
-    private static void warmUpRefusals(int callCount, Runnable call) {
-        Call countedCall = () -> {
-            call.run();
-            return true;
-        };
-        // The first call loads classes, which must not exhaust the refusals' budget.
-        call.run();
-        repeatCalls(List.of(countedCall), callCount, WarmUpBudget.start(MAX_REFUSAL_CPU_TIME, REFUSAL_TIMEOUT));
-    }
-
-    /** Cycles through {@code calls} until {@code callCount} have returned true or {@code budget} is exhausted. */
-    private static void repeatCalls(List<Call> calls, int callCount, WarmUpBudget budget) {
-        AtomicInteger nextIndex = new AtomicInteger();
-        AtomicInteger successCount = new AtomicInteger();
-        Runnable caller = () -> {
-            while (successCount.get() < callCount && !budget.isExhausted()) {
-                if (calls.get(nextIndex.getAndIncrement() % calls.size()).sendRequest()) {
-                    successCount.incrementAndGet();
-                }
-            }
-        };
-        // Concurrent calls also take the contended branches, which C2 would omit otherwise.
-        try (ExecutorService executor = Executors.newFixedThreadPool(CALLER_COUNT)) {
-            CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(caller, executor))
-                            .limit(CALLER_COUNT)
-                            .toArray(CompletableFuture<?>[]::new))
-                    .join();
         }
     }
 

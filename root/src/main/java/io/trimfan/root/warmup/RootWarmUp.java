@@ -11,12 +11,18 @@ import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.row.Row;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
+import io.trimfan.node.WarmUpRunner;
 import io.trimfan.root.api.ApiWarmUp;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.LaneRuntime;
 import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.fetch.RowSource;
+import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.RowRead;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.transport.Message.Announcement;
@@ -30,37 +36,61 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs requests through a private API server and engine, whose leaves and rows are synthetic. */
+/** Runs requests through a private engine, whose leaves and rows are synthetic, and then through a private API server.
+ * See journal/process-start-up.md. */
 public final class RootWarmUp {
     static final String NAME = "warm-up";
 
-    private static final int PARTITION_COUNT = 6;
-    private static final int QUERY_COUNT = 128;
+    private static final int PARTITION_COUNT = 8;
+    private static final int QUERY_COUNT = 32;
     /** Smaller than the rows that the queries name, so that misses and evictions are compiled too. */
     private static final long CACHE_BYTES = 4 << 20;
 
+    /** A root that starts must not load the store, or wait for it on every call. */
+    private static final int FETCHES_PER_STORE_READ = 8;
+
+    /** Takes the code that runs per row or per partition past C2's threshold of 5,000 calls. */
+    private static final int ENGINE_CALL_COUNT = 1_000;
+
+    private static final int ENGINE_CALLER_COUNT = 2;
+
+    /** Takes the code that runs once per request past C1's threshold of 200 calls. C2 compiles it under real traffic. */
+    private static final int API_CALL_COUNT = 500;
+
+    private static final Duration MAX_CPU_TIME = Duration.ofSeconds(35);
+
+    /** The launcher waits 3 minutes for a node, and the Kubernetes startup probe 5. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
     private RootWarmUp() {}
 
-    /** Also reads from {@code realStore}, to compile its client, and discards the rows. */
+    /** Also reads from {@code realStore}, to compile its client, and discards the rows. It sends no query to {@code realService}. */
     public static void warmUp(
-            EngineSettings settings, boolean expectsRowReuse, RowSource realStore, SenderPool senders) {
+            EngineSettings settings,
+            boolean expectsRowReuse,
+            ScoringService realService,
+            FeatureStore realStore,
+            SenderPool senders) {
+        CompletableFuture<Void> classLoading = CompletableFuture.runAsync(
+                () -> ApiWarmUp.loadServerClasses(realService, realStore),
+                Thread.ofPlatform().name("class-loading")::start);
         RowReuse rowReuse = expectsRowReuse ? RowReuse.ON : RowReuse.OFF;
         WarmUpData data = new WarmUpData();
-        try (EventLoops eventLoops = new EventLoops(NAME, 2)) {
+        try (WarmUpRunner runner = WarmUpRunner.start("the request path", MAX_CPU_TIME, TIMEOUT);
+                EventLoops eventLoops = new EventLoops(NAME, 2)) {
             List<LaneRuntime> runtimes = eventLoops.getSchedulers().stream()
                     .map(scheduler -> new LaneRuntime(
                             scheduler,
                             ZeroCopyConnector.wrapIfSupported(
                                     new NettyConnector(scheduler, null, CongestionControl.SYSTEM), senders)))
                     .toList();
-            RowSource store = RowSource.ofScopes((scope, ids) -> StoreFutures.combineAll(
-                            realStore.startFetch(EntityKey.listKeys(scope, ids)).stream()
-                                    .map(FetchPart::result))
-                    .<@Nullable Row[]>handle((_, _) -> data.findRows(scope, ids)));
+            RowSource store = createRowSource(RowSource.of(realStore), data);
             ScoringEngine engine = new ScoringEngine(
                     new EngineSettings(NAME, Credentials.NONE, CACHE_BYTES, settings.trimming(), rowReuse, 0),
                     runtimes,
@@ -71,10 +101,39 @@ public final class RootWarmUp {
             while (!engine.isReady()) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
             }
-            ApiWarmUp.warmUp(
-                    engine,
-                    Stream.generate(data::generateQuery).limit(QUERY_COUNT).toList());
+            List<ScoreQuery> queries =
+                    Stream.generate(data::generateQuery).limit(QUERY_COUNT).toList();
+            runner.repeatCall(
+                    ENGINE_CALL_COUNT,
+                    ENGINE_CALLER_COUNT,
+                    index -> scoreQuery(engine, queries.get(index % QUERY_COUNT)));
+            classLoading.join();
+            ApiWarmUp.warmUp(engine, queries, API_CALL_COUNT, runner);
         }
+    }
+
+    private static RowSource createRowSource(RowSource realStore, WarmUpData data) {
+        return RowSource.ofScopes((scope, ids) -> {
+            List<FetchPart<List<RowRead>>> parts = ThreadLocalRandom.current().nextInt(FETCHES_PER_STORE_READ) == 0
+                    ? realStore.startFetch(EntityKey.listKeys(scope, ids))
+                    : List.of();
+            return StoreFutures.combineAll(parts.stream().map(FetchPart::result))
+                    .<@Nullable Row[]>handleAsync((_, _) -> data.findRows(scope, ids));
+        });
+    }
+
+    /** Returns false if the engine refuses {@code query}, which is normal while it is cold. */
+    private static boolean scoreQuery(ScoringEngine engine, ScoreQuery query) {
+        Permit permit = engine.tryAdmit();
+        if (permit == null) {
+            return false;
+        }
+        return engine.score(query, permit)
+                .handle((_, failure) -> {
+                    permit.release();
+                    return failure == null;
+                })
+                .join();
     }
 
     private static ClusterState startLeaves(EventLoops eventLoops, WarmUpData data) {

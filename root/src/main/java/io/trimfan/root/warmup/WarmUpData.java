@@ -52,7 +52,7 @@ final class WarmUpData {
     }
 
     ScoreQuery generateQuery() {
-        int candidateCount = random.nextInt(1, random.nextInt(8) == 0 ? 1000 : 100);
+        int candidateCount = random.nextInt(1, random.nextInt(4) == 0 ? 1000 : 100);
         long[] candidateIds = random.doubles(candidateCount)
                 .mapToLong(exponent -> (long) Math.pow(ENTITY_COUNT, exponent))
                 .toArray();

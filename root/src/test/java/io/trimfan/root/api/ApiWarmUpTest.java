@@ -2,10 +2,11 @@ package io.trimfan.root.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.snapshot.InlineFeatures;
-import io.trimfan.node.WarmUpBudget;
+import io.trimfan.node.WarmUpRunner;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +27,7 @@ class ApiWarmUpTest {
     void callsServiceThatIsNotReady() {
         service.ready = false;
 
-        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, WarmUpBudget.start(TIMEOUT, TIMEOUT));
+        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, WarmUpRunner.start("test", TIMEOUT, TIMEOUT));
 
         assertThat(service.queries)
                 .hasSizeGreaterThanOrEqualTo(CALL_COUNT)
@@ -46,19 +47,21 @@ class ApiWarmUpTest {
             return CompletableFuture.completedFuture(FakeScoringService.createResult(query));
         };
 
-        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, WarmUpBudget.start(TIMEOUT, TIMEOUT));
+        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, WarmUpRunner.start("test", TIMEOUT, TIMEOUT));
 
         assertThat(scoredCount).hasValueGreaterThanOrEqualTo(CALL_COUNT);
     }
 
     @Test
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void endsWithBudgetIfAllCallsAreRefused() {
+    void endsAtTimeoutIfAllCallsAreRefused() {
         service.overloaded = true;
-        WarmUpBudget budget = WarmUpBudget.start(TIMEOUT, Duration.ofSeconds(2));
+        Duration timeout = Duration.ofSeconds(2);
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        WarmUpRunner runner = WarmUpRunner.start("test", TIMEOUT, timeout);
 
-        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, budget);
+        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, runner);
 
-        assertThat(budget.isExhausted()).isTrue();
+        assertThat(stopwatch.elapsed()).isGreaterThanOrEqualTo(timeout);
     }
 }
