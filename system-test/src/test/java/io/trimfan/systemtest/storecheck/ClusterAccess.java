@@ -39,7 +39,8 @@ record ClusterAccess(
     void deployModel(String name, Object model, String partition) {
         runCommand("partition add " + partition);
         runCommand("model publish %s --version 1".formatted(name), writeJsonFile(name + ".json", model));
-        runCommand("model deploy %s --version 1 --partitions %s".formatted(name, partition));
+        // An external store may hold other rows, which lack the check's groups and which it never scores.
+        runCommand("model deploy %s --version 1 --partitions %s --force".formatted(name, partition));
     }
 
     Path writeJsonFile(String name, Object content) {
