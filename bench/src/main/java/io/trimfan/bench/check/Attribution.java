@@ -32,8 +32,14 @@ final class Attribution {
         if (response.getMissingPartitionsCount() == 0) {
             return ScoringClient.isDegraded(response) ? Cause.FETCH : Cause.UNEXPLAINED;
         }
-        boolean isTimedOut = response.getMissingPartitionsList().stream()
-                .anyMatch(missing -> missing.getReason().equals("DEADLINE_EXCEEDED"));
-        return isTimedOut ? stages.findLongest(ROOT_STAGES) : Cause.LEAF;
+        if (hasMissingReason(response, "FETCH_FAILED")) {
+            return Cause.FETCH;
+        }
+        return hasMissingReason(response, "DEADLINE_EXCEEDED") ? stages.findLongest(ROOT_STAGES) : Cause.LEAF;
+    }
+
+    private static boolean hasMissingReason(ScoreResponse response, String reason) {
+        return response.getMissingPartitionsList().stream()
+                .anyMatch(missing -> missing.getReason().equals(reason));
     }
 }

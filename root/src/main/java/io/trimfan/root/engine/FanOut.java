@@ -30,6 +30,8 @@ final class FanOut implements PartitionCall.Listener {
     /** With fewer partitions, failed replicas could account for three quarters of the calls. */
     private static final int MIN_COMPARABLE_CALL_COUNT = 8;
 
+    private static final int MAX_UNSCORED_COUNT_WITHOUT_USER = 4_096;
+
     interface Listener {
         /** Asks for a new fan-out with a newer snapshot. If this returns true, there are no further calls. */
         boolean tryRestart();
@@ -93,12 +95,29 @@ final class FanOut implements PartitionCall.Listener {
         }
         for (PartitionCall call : calls) {
             LeafConnection connection = call.selectConnection(MissingPartition.Reason.UNAVAILABLE, startNanos);
-            if (connection != null) {
+            if (connection == null) {
+                continue;
+            }
+            Signature signature = call.selectSignature(connection);
+            if (exceedsUnscoredLimit(signature)) {
+                call.failIfIdle(MissingPartition.Reason.FETCH_FAILED);
+            } else {
                 sendsBySignature
-                        .computeIfAbsent(call.selectSignature(connection), _ -> new ArrayList<>())
+                        .computeIfAbsent(signature, _ -> new ArrayList<>())
                         .add(() -> call.startAttempt(connection, AttemptKind.FIRST));
             }
         }
+    }
+
+    /**
+     * Listing every candidate of every partition makes a response five times its usual size. If a busy link has delayed the fetch,
+     * such responses would keep it busy. See journal/separate-machines.md.
+     */
+    private boolean exceedsUnscoredLimit(Signature signature) {
+        FeatureSnapshot snapshot = payloads.getSnapshot();
+        return !snapshot.user().failedIndexes().isEmpty()
+                && (long) snapshot.getCandidateCount() * calls.size() > MAX_UNSCORED_COUNT_WITHOUT_USER
+                && !payloads.hasRows(signature);
     }
 
     private void sendFirstAttempts(Collection<List<Runnable>> sendGroups) {

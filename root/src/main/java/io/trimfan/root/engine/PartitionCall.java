@@ -288,7 +288,7 @@ final class PartitionCall implements Attempt.Listener {
         return null;
     }
 
-    private void failIfIdle(Reason reason) {
+    void failIfIdle(Reason reason) {
         if (!done && findLatestPendingAttempt() == null) {
             done = true;
             failureReason = reason;

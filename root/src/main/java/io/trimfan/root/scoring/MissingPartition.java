@@ -15,6 +15,8 @@ public record MissingPartition(String partition, Reason reason) {
         /** Every resend was rejected, because the leaves kept changing versions. */
         SIGNATURE_MISMATCH,
         /** The model's features for this request exceed the frame size limit. */
-        PAYLOAD_TOO_LARGE
+        PAYLOAD_TOO_LARGE,
+        /** The user's row could not be fetched, and the request is too large to list each candidate as unscored. */
+        FETCH_FAILED
     }
 }

@@ -285,6 +285,19 @@ class FaultScenarioTest {
     }
 
     @Test
+    void largeRequestWithoutItsUserListsPartitionsInsteadOfCandidates() {
+        cluster.store.available = false;
+        cluster.requestFactory = timeout -> new CheckedRequest(cluster, timeout, 3_000);
+
+        assertThat(cluster.runTraffic(100)).isNotEmpty().allSatisfy(result -> {
+            assertThat(result.results()).isEmpty();
+            assertThat(result.missingPartitions())
+                    .extracting(MissingPartition::reason)
+                    .containsOnly(Reason.FETCH_FAILED);
+        });
+    }
+
+    @Test
     void hotRowsAreRefreshedBeforeTheyAreStale() {
         cluster.runTraffic(2000);
         cluster.store.backfillGroup(
