@@ -19,10 +19,13 @@ import io.trimfan.reuse.root.ReusePayload;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +80,50 @@ class ReuseDecoderMemoryTest {
         // A cleaner thread frees direct memory some time after the collection.
         await().until(() -> measureLiveBytes() - startBytes < assembledSize / 2);
         assertThat(decodePayload(createPayload(3, 0), 3).reusedRowCount()).isEqualTo(3);
+    }
+
+    /** Until C2 has compiled a kernel, and for good if it cannot, each vector is an object. */
+    @Test
+    void allocatesOnlyItsAnswerPerFrame() {
+        List<Feature> features = new ArrayList<>(List.of(SampleRows.TAGS));
+        for (ValueType type : ValueType.NUMERIC_TYPES) {
+            Feature scalar = Feature.of("scalar_" + type, Scope.CANDIDATE, type);
+            features.add(scalar.asNullable());
+            features.add(Feature.of("vector_" + type, Scope.CANDIDATE, type).withDimension(20));
+            features.add(Feature.of("nullable_" + type, Scope.CANDIDATE, type)
+                    .withDimension(3)
+                    .asNullable());
+        }
+        Signature signature = Signature.of(features);
+        GroupLayout layout = GroupLayout.of(signature.getGroups().getFirst());
+        RandomValues values = new RandomValues(1, 0.5);
+        int rowCount = 300;
+        Row[] rows = new Row[rowCount];
+        Arrays.setAll(
+                rows, _ -> Row.of(1, List.of(PackedGroup.of(layout, values.generateValues(signature.getFeatures())))));
+        FeatureSnapshot snapshot =
+                SampleRows.createSnapshot(LongStream.range(0, rowCount).toArray(), rows);
+        ReuseLink link = new ReuseLink(cache);
+        CacheReport report = link.sendRows(snapshot, signature, ReuseLink.selectAll(rowCount))
+                .report();
+        MemorySegment payload = MemorySegment.ofArray(ReuseLink.writePayload(
+                link.preparePayload(snapshot, signature),
+                ReuseLink.selectAll(30),
+                report.firstPosition() + report.changes().length));
+
+        await().pollInterval(Duration.ofMillis(1)).atMost(Duration.ofMinutes(2)).untilAsserted(() -> {
+            int frameCount = 20;
+            int reusedRowCount = 0;
+            long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+            for (int frame = 0; frame < frameCount; frame++) {
+                reusedRowCount += ((ReuseDecoder.Scored)
+                                decoder.decodePayload(signature, payload, rowCount, ReuseLink::loadTiles))
+                        .reusedRowCount();
+            }
+            long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+            assertThat(reusedRowCount).isEqualTo(frameCount * (rowCount - 30));
+            assertThat(allocatedBytes / frameCount).isLessThan(512);
+        });
     }
 
     private ReuseDecoder.Scored decodePayload(MemorySegment payload, int rowCount) {

@@ -1,15 +1,10 @@
 package io.trimfan.reuse.leaf;
 
-import static io.trimfan.core.TrimfanException.invalidArgument;
-
-import com.google.common.primitives.Longs;
-import io.trimfan.core.Bytes;
 import io.trimfan.core.LruCache;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.TiledBatch;
 import io.trimfan.reuse.CacheReport;
-import io.trimfan.reuse.RowDigest;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,15 +32,9 @@ public final class ReuseDecoder {
     private final TrimmedRowCache cache;
     private final AtomicLong pin;
     private final LruCache<Signature, CachedRowBatch> batches;
-    private final RowDigest digest = new RowDigest();
-    private final BitSet missingRows = new BitSet();
+    private final RowResolver resolver = new RowResolver();
 
     private ReuseFrame frame = new ReuseFrame();
-
-    /** The addresses of the rows that are not inline. */
-    private long[] cachedRows = new long[0];
-
-    private long[] rows = new long[0];
 
     public ReuseDecoder(TrimmedRowCache cache) {
         this.cache = cache;
@@ -66,11 +55,11 @@ public final class ReuseDecoder {
         TrimmedRowCache.Section section = cache.openSection(signature.getId());
         try {
             frame.parsePayload(payload, rowCount, batch.getLayout(), section.tag());
-            float[] scores = scoreRows(batch, section.tag(), rowCount, scorer);
+            float[] scores = scoreRows(batch, section.tag(), scorer);
             CacheReport report = cache.insertRows(section, frame);
             return scores != null
                     ? new Scored(scores, rowCount - frame.getInlineCount(), report)
-                    : new MissingRows((BitSet) missingRows.clone(), report);
+                    : new MissingRows(resolver.copyMissingRows(), report);
         } finally {
             if (frame.getRetainedSize() > MAX_RETAINED_SIZE) {
                 frame = new ReuseFrame();
@@ -79,88 +68,20 @@ public final class ReuseDecoder {
         }
     }
 
-    /** Returns null if it has filled {@code missingRows} instead. */
-    private float @Nullable [] scoreRows(
-            CachedRowBatch batch, int tag, int rowCount, Function<TiledBatch, float[]> scorer) {
+    /** Returns null if rows are missing. */
+    private float @Nullable [] scoreRows(CachedRowBatch batch, int tag, Function<TiledBatch, float[]> scorer) {
         try {
-            cache.readRows(ring -> findRows(ring, tag, rowCount));
-            if (!missingRows.isEmpty() || !checkDigest(rowCount)) {
+            cache.readRows(ring -> {
+                resolver.findRows(frame, ring, tag);
+                pin.set(resolver.getOldestRow());
+            });
+            if (!resolver.verifyRows(frame)) {
                 return null;
             }
-            batch.wrap(frame.getSharedColumns(), rows, rowCount);
+            batch.wrap(frame.getSharedColumns(), resolver.getDescriptors(), frame.getRowCount());
             return scorer.apply(batch);
         } finally {
             pin.set(0);
         }
-    }
-
-    /** Fills {@code rows}, {@code missingRows} and the digest's keys, and pins the rows if none is missing. */
-    private void findRows(RowRing ring, int tag, int rowCount) {
-        int cachedCount = rowCount - frame.getInlineCount();
-        cachedRows = Longs.ensureCapacity(cachedRows, rowCount, rowCount / 4);
-        rows = Longs.ensureCapacity(rows, rowCount, rowCount / 4);
-        ring.getIndex().prefetchSlots(tag, frame.getHashes(), rowCount, cachedRows);
-        ring.getIndex().guessRows(tag, frame.getHashes(), cachedCount, cachedRows);
-        RowPrefetcher.loadLines(rows, copyFoundRows(cachedCount));
-        Bytes.checkSize(resolveRows(ring, tag, rowCount));
-        if (missingRows.isEmpty()) {
-            ring.pinRows(pin, cachedRows, cachedCount);
-        }
-    }
-
-    /** Copies the non-zero addresses of {@code cachedRows} to {@code rows}, and returns their number. */
-    private int copyFoundRows(int cachedCount) {
-        int count = 0;
-        for (int index = 0; index < cachedCount; index++) {
-            rows[count] = cachedRows[index];
-            count += Long.signum(cachedRows[index]);
-        }
-        return count;
-    }
-
-    /** Replaces each guess in {@code cachedRows} with the row's address. Returns the total size of the rows that it found. */
-    private long resolveRows(RowRing ring, int tag, int rowCount) {
-        BitSet inlineRows = frame.getInlineRows();
-        long[] hashes = frame.getHashes();
-        missingRows.clear();
-        digest.reset(rowCount);
-        long totalSize = 0;
-        int inlineIndex = 0;
-        for (int row = 0; row < rowCount; row++) {
-            long address;
-            if (inlineRows.get(row)) {
-                address = frame.getInlineRow(inlineIndex++);
-            } else {
-                long hash = hashes[row - inlineIndex];
-                address = cachedRows[row - inlineIndex];
-                if (address != 0 && !RowIndex.matchesRow(address, tag, hash)) {
-                    address = ring.getIndex().findRow(tag, hash);
-                }
-                if (address == 0) {
-                    missingRows.set(row);
-                    continue;
-                }
-                ring.markReferenced(address);
-                cachedRows[row - inlineIndex] = address;
-            }
-            digest.setKey(row, RowMemory.getEntityId(address), RowMemory.getRevision(address));
-            int size = RowMemory.getSize(address);
-            rows[row] = RowPrefetcher.describeRow(address, size);
-            totalSize += size;
-        }
-        return totalSize;
-    }
-
-    /** Returns whether the rows are those that the root means. If not, all that are not inline are missing. */
-    private boolean checkDigest(int rowCount) {
-        if (frame.matchesDigest(digest.computeDigest())) {
-            return true;
-        }
-        if (frame.getInlineCount() == rowCount) {
-            throw invalidArgument("reuse payload has a digest that does not match its inline rows");
-        }
-        missingRows.set(0, rowCount);
-        missingRows.andNot(frame.getInlineRows());
-        return false;
     }
 }

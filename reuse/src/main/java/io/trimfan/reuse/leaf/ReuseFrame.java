@@ -10,7 +10,6 @@ import io.trimfan.core.NativeMemory;
 import io.trimfan.reuse.ReuseFormat;
 import io.trimfan.reuse.RowDigest;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -20,7 +19,8 @@ final class ReuseFrame {
     private final byte[] digest = new byte[RowDigest.SIZE];
     private MemorySegment sharedColumns = MemorySegment.NULL;
     private long journalPosition;
-    private BitSet inlineRows = new BitSet();
+    private final BitSet inlineRows = new BitSet();
+    private int rowCount;
     private int inlineCount;
 
     /** A heap copy of everything after the shared columns. */
@@ -35,7 +35,8 @@ final class ReuseFrame {
      *
      * @throws TrimfanException if the payload is malformed
      */
-    void parsePayload(MemorySegment payload, int rowCount, RowLayout layout, int tag) {
+    void parsePayload(MemorySegment payload, int newRowCount, RowLayout layout, int tag) {
+        rowCount = newRowCount;
         long availableSize = payload.byteSize() - ReuseFormat.HEADER_SIZE - ReuseFormat.getBitSetSize(rowCount);
         int columnSize = availableSize < 0 ? -1 : payload.get(NativeMemory.INT, ReuseFormat.COLUMN_SIZE_OFFSET);
         if (rowCount < 1 || rowCount > ReuseFormat.MAX_INDEX_COUNT || columnSize < 0 || columnSize > availableSize) {
@@ -52,7 +53,7 @@ final class ReuseFrame {
         bytes = Bytes.ensureCapacity(bytes, (long) size + Long.BYTES);
         MemorySegment.copy(payload, JAVA_BYTE, rowPartOffset, bytes, 0, size);
         int bitSetSize = ReuseFormat.getBitSetSize(rowCount);
-        inlineRows = BitSet.valueOf(ByteBuffer.wrap(bytes, 0, bitSetSize));
+        readInlineRows(bitSetSize);
         inlineCount = inlineRows.cardinality();
         int hashEnd = bitSetSize + (rowCount - inlineCount) * ReuseFormat.HASH_SIZE;
         if (inlineRows.length() > rowCount || hashEnd > size) {
@@ -61,9 +62,6 @@ final class ReuseFrame {
         hashes = Longs.ensureCapacity(hashes, rowCount, rowCount / 4);
         readHashes(bitSetSize, rowCount - inlineCount);
         convertRows(hashEnd, size, layout, tag);
-        for (int index = 0; index < inlineCount; index++) {
-            hashes[rowCount - inlineCount + index] = RowMemory.getHash(getInlineRow(index));
-        }
     }
 
     boolean matchesDigest(byte[] other) {
@@ -83,6 +81,10 @@ final class ReuseFrame {
         return inlineRows;
     }
 
+    int getRowCount() {
+        return rowCount;
+    }
+
     int getInlineCount() {
         return inlineCount;
     }
@@ -92,13 +94,31 @@ final class ReuseFrame {
         return convertedRows.address() + convertedOffsets[index];
     }
 
-    /** Returns an array that starts with the hashes of the rows that are not inline, and then of those that are. */
+    /** Returns an array that starts with the hashes of the rows that are not inline. */
     long[] getHashes() {
         return hashes;
     }
 
+    /** Loads the slots that an insertion of the inline rows reads. It overwrites the hashes. */
+    void prefetchInlineSlots(RowIndex rowIndex, int tag) {
+        for (int index = 0; index < inlineCount; index++) {
+            hashes[index] = RowMemory.getHash(getInlineRow(index));
+        }
+        rowIndex.prefetchSlots(tag, hashes, 0, inlineCount, hashes);
+    }
+
     long getRetainedSize() {
         return bytes.length + 2 * convertedRows.byteSize();
+    }
+
+    private void readInlineRows(int size) {
+        inlineRows.clear();
+        for (int bit = 0; bit < size * Byte.SIZE; bit += Long.SIZE) {
+            long word = Bytes.getBits(bytes, bit / Byte.SIZE, size * Byte.SIZE - bit);
+            for (; word != 0; word &= word - 1) {
+                inlineRows.set(bit + Long.numberOfTrailingZeros(word));
+            }
+        }
     }
 
     private void readHashes(int offset, int count) {

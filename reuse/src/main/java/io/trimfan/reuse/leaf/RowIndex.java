@@ -34,9 +34,10 @@ final class RowIndex {
     }
 
     /** Overwrites {@code count} elements of {@code addresses}. */
-    void prefetchSlots(int tag, long[] hashes, int count, long[] addresses) {
+    void prefetchSlots(int tag, long[] hashes, int firstHash, int count, long[] addresses) {
         for (int index = 0; index < count; index++) {
-            addresses[index] = slots.address() + (long) getHomeIndex(getCheck(tag, hashes[index])) * Long.BYTES;
+            addresses[index] =
+                    slots.address() + (long) getHomeIndex(getCheck(tag, hashes[firstHash + index])) * Long.BYTES;
         }
         RowPrefetcher.loadLines(addresses, count);
     }
@@ -45,9 +46,9 @@ final class RowIndex {
      * Writes the address of the row that each hash probably has, or 0 if there is certainly none. It reads no row, so the
      * caller can overlap those cache misses too.
      */
-    void guessRows(int tag, long[] hashes, int count, long[] rows) {
+    void guessRows(int tag, long[] hashes, int firstHash, int count, long[] rows) {
         for (int index = 0; index < count; index++) {
-            int check = getCheck(tag, hashes[index]);
+            int check = getCheck(tag, hashes[firstHash + index]);
             long slot = getSlot(findCheck(check, getHomeIndex(check)));
             rows[index] = slot == EMPTY ? 0 : getAddress(slot);
         }

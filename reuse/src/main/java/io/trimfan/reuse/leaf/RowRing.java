@@ -17,7 +17,7 @@ final class RowRing {
     private static final int INDEX_DIVISOR = 16;
 
     /** The pin of a thread that reads no cached row, but still needs the cache's arena. */
-    private static final long NO_ROW = 1;
+    static final long NO_ROW = 1;
 
     /** Bounds the pause of one insertion when a long run of rows is in use. */
     private static final int MAX_MOVE_COUNT = 16;
@@ -55,7 +55,7 @@ final class RowRing {
         return committedSize;
     }
 
-    /** Returns a pin for one thread, which may clear it at any time. Thread-safe. */
+    /** Returns a pin for one thread, which may set it while no row moves, and clear it at any time. Thread-safe. */
     AtomicLong createPin() {
         AtomicLong pin = new AtomicLong();
         pins.add(pin);
@@ -66,18 +66,11 @@ final class RowRing {
         return pins.stream().anyMatch(pin -> pin.get() != 0);
     }
 
-    /**
-     * Keeps {@code rows} where they are until {@code pin} is cleared. Threads that only read the ring may call this
-     * concurrently.
-     */
-    void pinRows(AtomicLong pin, long[] rows, int rowCount) {
+    /** Returns the row that the tail reaches first. A pin on it keeps both in place. */
+    long selectOlderRow(long row, long otherRow) {
         // As an unsigned distance, a row before the tail is newer than all rows after it.
         long tailAddress = memory.address() + tail;
-        long minDistance = Long.MAX_VALUE;
-        for (int index = 0; index < rowCount; index++) {
-            minDistance = Math.min(minDistance, (rows[index] - tailAddress) ^ Long.MIN_VALUE);
-        }
-        pin.set(rowCount == 0 ? NO_ROW : tailAddress + (minDistance ^ Long.MIN_VALUE));
+        return row != NO_ROW && Long.compareUnsigned(row - tailAddress, otherRow - tailAddress) < 0 ? row : otherRow;
     }
 
     /** Spares a cached row from its next eviction. Threads that only read the ring may call this concurrently. */

@@ -109,6 +109,7 @@ public final class TrimmedRowCache implements AutoCloseable {
         long stamp = frame.getInlineCount() == 0 ? lock.readLock() : lock.writeLock();
         try {
             checkOpen();
+            frame.prefetchInlineSlots(ring.getIndex(), section.tag);
             int duplicateCount = 0;
             boolean storedAll = true;
             for (int index = 0; index < frame.getInlineCount(); index++) {

@@ -1,0 +1,122 @@
+package io.trimfan.reuse.leaf;
+
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
+import com.google.common.primitives.Longs;
+import io.trimfan.core.Bytes;
+import io.trimfan.reuse.RowDigest;
+import java.util.BitSet;
+
+/** Finds the rows of a frame in the cache, and proves that they are the right ones. Reusable; not thread-safe. */
+final class RowResolver {
+    /** Enough rows to overlap their cache misses, and few enough that their slots and headers stay in the CPU cache. */
+    private static final int BLOCK_ROW_COUNT = 128;
+
+    private final RowDigest digest = new RowDigest();
+    private final BitSet missingRows = new BitSet();
+    private final long[] guesses = new long[BLOCK_ROW_COUNT];
+    private final long[] lines = new long[BLOCK_ROW_COUNT];
+
+    private long[] descriptors = new long[0];
+    private long totalSize;
+    private long oldestRow;
+
+    /**
+     * Looks up the rows that are not inline, while no row of {@code ring} moves.
+     *
+     * @throws io.trimfan.core.TrimfanException if the rows together are above the size limit of a payload
+     */
+    void findRows(ReuseFrame frame, RowRing ring, int tag) {
+        int rowCount = frame.getRowCount();
+        descriptors = Longs.ensureCapacity(descriptors, rowCount, rowCount / 4);
+        missingRows.clear();
+        digest.reset(rowCount);
+        totalSize = 0;
+        oldestRow = RowRing.NO_ROW;
+        int cachedCount = rowCount - frame.getInlineCount();
+        int row = 0;
+        for (int first = 0; first < cachedCount; first += BLOCK_ROW_COUNT) {
+            int count = Math.min(BLOCK_ROW_COUNT, cachedCount - first);
+            ring.getIndex().prefetchSlots(tag, frame.getHashes(), first, count, lines);
+            ring.getIndex().guessRows(tag, frame.getHashes(), first, count, guesses);
+            prefetchHeaders(count);
+            row = addCachedRows(frame, ring, tag, first, count, row);
+        }
+        addInlineRows(frame);
+        Bytes.checkSize(totalSize);
+    }
+
+    /** Returns whether all rows were found and have the frame's digest. If that differs, all that are not inline are missing. */
+    boolean verifyRows(ReuseFrame frame) {
+        if (missingRows.isEmpty() && !frame.matchesDigest(digest.computeDigest())) {
+            if (frame.getInlineCount() == frame.getRowCount()) {
+                throw invalidArgument("reuse payload has a digest that does not match its inline rows");
+            }
+            missingRows.set(0, frame.getRowCount());
+            missingRows.andNot(frame.getInlineRows());
+        }
+        return missingRows.isEmpty();
+    }
+
+    BitSet copyMissingRows() {
+        return (BitSet) missingRows.clone();
+    }
+
+    /** Returns each row as {@link RowPrefetcher#describeRow} gives it. */
+    long[] getDescriptors() {
+        return descriptors;
+    }
+
+    /** Returns the found row that the ring would overwrite first, or {@link RowRing#NO_ROW}. */
+    long getOldestRow() {
+        return oldestRow;
+    }
+
+    private void prefetchHeaders(int count) {
+        int lineCount = 0;
+        for (int index = 0; index < count; index++) {
+            lines[lineCount] = guesses[index];
+            lineCount += Long.signum(guesses[index]);
+        }
+        RowPrefetcher.loadLines(lines, lineCount);
+    }
+
+    /** Checks a block of guesses, which are for the rows from {@code firstRow} that are not inline. Returns the next row. */
+    private int addCachedRows(ReuseFrame frame, RowRing ring, int tag, int firstHash, int count, int firstRow) {
+        long[] hashes = frame.getHashes();
+        BitSet inlineRows = frame.getInlineRows();
+        int row = firstRow;
+        for (int index = 0; index < count; index++, row++) {
+            while (inlineRows.get(row)) {
+                row++;
+            }
+            long address = guesses[index];
+            if (address != 0 && !RowIndex.matchesRow(address, tag, hashes[firstHash + index])) {
+                address = ring.getIndex().findRow(tag, hashes[firstHash + index]);
+            }
+            if (address == 0) {
+                missingRows.set(row);
+            } else {
+                ring.markReferenced(address);
+                oldestRow = ring.selectOlderRow(oldestRow, address);
+                addRow(row, address);
+            }
+        }
+        return row;
+    }
+
+    private void addInlineRows(ReuseFrame frame) {
+        int row = -1;
+        for (int index = 0; index < frame.getInlineCount(); index++) {
+            row = frame.getInlineRows().nextSetBit(row + 1);
+            addRow(row, frame.getInlineRow(index));
+        }
+    }
+
+    private void addRow(int row, long address) {
+        int size = RowMemory.getSize(address);
+        digest.setKey(row, RowMemory.getEntityId(address), RowMemory.getRevision(address));
+        descriptors[row] = RowPrefetcher.describeRow(address, size);
+        totalSize += size;
+    }
+}
