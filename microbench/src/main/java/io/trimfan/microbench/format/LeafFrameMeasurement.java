@@ -83,6 +83,11 @@ public final class LeafFrameMeasurement {
                 getMedian(leaf.reuseNanos) / 1e3,
                 getMedian(leaf.plainNanos) / 1e3,
                 getMedian(leaf.allocatedBytes)));
+        long[] allNanos = leaves.stream()
+                .flatMapToLong(leaf -> Arrays.stream(leaf.reuseNanos))
+                .sorted()
+                .toArray();
+        System.out.printf("p99.9 with reuse: %.0f us%n", allNanos[(int) (allNanos.length * 0.999)] / 1e3);
         System.out.printf(
                 "mean: plain %.1f us, reuse %.1f us%n",
                 leaves.stream().mapToLong(leaf -> getMedian(leaf.plainNanos)).sum() / 1e3 / leaves.size(),

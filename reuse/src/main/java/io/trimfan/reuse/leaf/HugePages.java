@@ -12,6 +12,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ForkJoinPool;
 
 /**
  * Native memory on transparent huge pages, which spare random reads a TLB miss each. {@link Arena#allocate} cannot
@@ -21,6 +22,7 @@ import java.lang.invoke.MethodHandle;
 final class HugePages {
     static final long PAGE_SIZE = 2 << 20;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_POPULATE_WRITE = 23;
 
     private static final MethodHandle ALIGNED_ALLOC =
             linkFunction("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
@@ -43,6 +45,15 @@ final class HugePages {
         }
         callFunction(MADVISE, address, roundedSize, MADV_HUGEPAGE);
         return address.reinterpret(size, arena, memory -> callFunction(FREE, memory));
+    }
+
+    /**
+     * Commits the page at {@code address} on another thread, without changing its content. A page fault takes milliseconds
+     * in a virtual machine. It does nothing before Linux 5.14, and is harmless if the memory has been freed meanwhile.
+     */
+    static void commitPageInBackground(long address) {
+        ForkJoinPool.commonPool()
+                .execute(() -> callFunction(MADVISE, MemorySegment.ofAddress(address), PAGE_SIZE, MADV_POPULATE_WRITE));
     }
 
     @CanIgnoreReturnValue

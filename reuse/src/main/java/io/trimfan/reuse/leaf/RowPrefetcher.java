@@ -16,17 +16,15 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class RowPrefetcher {
     /** The hardware prefetcher recognizes the rest of a longer row. */
-    private static final int MAX_LINE_COUNT = 17;
-
-    private static final int MAX_PAIR_COUNT = MAX_LINE_COUNT / 2;
+    private static final int MAX_LINE_COUNT = 16;
 
     private static final VectorSpecies<Long> LONGS =
             LongVector.SPECIES_PREFERRED.vectorBitSize() > 512 ? LongVector.SPECIES_512 : LongVector.SPECIES_PREFERRED;
-    private static final long[] PAIR_OFFSETS = LongStream.range(0, MAX_PAIR_COUNT)
-            .map(pair -> pair * 2 * Prefetch.CACHE_LINE_SIZE)
+    private static final long[] LINE_OFFSETS = LongStream.range(0, MAX_LINE_COUNT)
+            .map(line -> line * Prefetch.CACHE_LINE_SIZE)
             .toArray();
 
-    private final long[] pairs = new long[BLOCK_ROW_COUNT * MAX_PAIR_COUNT];
+    private final long[] lines = new long[BLOCK_ROW_COUNT * MAX_LINE_COUNT];
 
     /** Returns the row's address, with its number of lines in the bits that are zero by alignment. */
     static long describeRow(long row, int size) {
@@ -39,26 +37,13 @@ final class RowPrefetcher {
         for (int row = 0; row < rowCount; row++) {
             long address = descriptors[firstRow + row] & -RowMemory.ALIGNMENT;
             addresses[row] = address;
-            // The header's line is cached already, so the pairs need it only if the row has an even number of lines.
-            long lineCount = descriptors[firstRow + row] - address;
-            long firstPair = address + (lineCount & 1) * Prefetch.CACHE_LINE_SIZE;
-            // Writes every possible pair of the row, and advances only past those that it has.
-            for (int pair = 0; pair < MAX_PAIR_COUNT; pair += LONGS.length()) {
-                LongVector.fromArray(LONGS, PAIR_OFFSETS, pair).add(firstPair).intoArray(pairs, end + pair);
+            // Writes every possible line of the row, and advances only past those that it has.
+            for (int line = 0; line < MAX_LINE_COUNT; line += LONGS.length()) {
+                LongVector.fromArray(LONGS, LINE_OFFSETS, line).add(address).intoArray(lines, end + line);
             }
-            end += (int) (lineCount >>> 1);
+            end += (int) (descriptors[firstRow + row] - address);
         }
-        loadPairs(end);
-    }
-
-    /** Each address occupies a register until its loads complete, so two lines per address put more loads in flight. */
-    private void loadPairs(int count) {
-        float sum = 0;
-        for (int index = 0; index < count; index++) {
-            long address = boundAddress(pairs[index]);
-            sum += ALL.get(FLOAT, address) + ALL.get(FLOAT, address + Prefetch.CACHE_LINE_SIZE);
-        }
-        Prefetch.consumeSum(Float.floatToRawIntBits(sum));
+        loadLines(lines, end);
     }
 
     /** Floats wait in a longer queue of the CPU than integers do, so more loads are in flight. */

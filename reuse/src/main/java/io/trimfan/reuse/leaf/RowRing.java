@@ -37,6 +37,9 @@ final class RowRing {
     private boolean wrapped;
     private long committedSize;
 
+    /** The first huge page that is not committed yet, which is requested once the head is within half a page of it. */
+    private long nextPageOffset = HugePages.PAGE_SIZE;
+
     /** {@code evictionListener} receives the address of each row just before it is overwritten. */
     RowRing(Arena arena, long totalSize, LongConsumer evictionListener) {
         this.evictionListener = evictionListener;
@@ -142,6 +145,11 @@ final class RowRing {
         MemorySegment.copy(NativeMemory.ALL, source, memory, head, size);
         head += size;
         committedSize = Math.max(committedSize, head);
+        if (head > nextPageOffset - HugePages.PAGE_SIZE / 2
+                && nextPageOffset + HugePages.PAGE_SIZE <= memory.byteSize()) {
+            HugePages.commitPageInBackground(memory.address() + nextPageOffset);
+            nextPageOffset += HugePages.PAGE_SIZE;
+        }
         setReferenced(row, false);
         index.putRow(row);
     }
