@@ -4,6 +4,7 @@ import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedFeature;
 import io.trimfan.bench.generator.ModelGenerator;
 import io.trimfan.bench.generator.RowPacker;
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.feature.Feature;
@@ -64,6 +65,10 @@ final class RequestPool {
                 .map(spec ->
                         ModelImporter.importModel(spec.toArtifact(), GeneratedFeature.toCatalog(spec.getFeatures())))
                 .toList();
+    }
+
+    Catalog createCatalog() {
+        return GeneratedFeature.toCatalog(dataset.getFeatures());
     }
 
     List<Signature> getSignatures() {

@@ -11,14 +11,16 @@ import io.trimfan.systemtest.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the shell commands in the example's README, as they are written there. */
+/** Runs the shell commands in the example's two READMEs, as they are written there. */
 class LearningToRankExampleTest {
     private static final Path PROJECT_DIRECTORY = Path.of("..");
     private static final Path EXAMPLE_DIRECTORY = PROJECT_DIRECTORY.resolve("examples/learning-to-rank");
@@ -32,6 +34,10 @@ class LearningToRankExampleTest {
             """;
 
     private record PartitionScores(String partition, String version, List<Float> scores) {}
+
+    private record RankedPost(int index, long candidateId, double score) {}
+
+    private record Feed(List<RankedPost> ranked) {}
 
     @TempDir
     Path temporaryDirectory;
@@ -48,7 +54,7 @@ class LearningToRankExampleTest {
 
     @Test
     void commandsDeployCanaryAndRollBack() throws IOException, InterruptedException {
-        List<PartitionScores> results = runReadmeCommands()
+        List<PartitionScores> results = runReadmeCommands(EXAMPLE_DIRECTORY)
                 .lines()
                 .filter(line -> line.startsWith("{\"partition\""))
                 .map(line -> Json.parse(line.getBytes(UTF_8), PartitionScores.class, "output line"))
@@ -67,9 +73,29 @@ class LearningToRankExampleTest {
         }
     }
 
-    private String runReadmeCommands() throws IOException, InterruptedException {
+    @Test
+    void feedCommandsRankAndRollBackAutomatically() throws IOException, InterruptedException {
+        Path directory = EXAMPLE_DIRECTORY.resolve("feed");
+        List<String> click = Files.readAllLines(directory.resolve("click-1-predictions.txt"));
+        List<String> like = Files.readAllLines(directory.resolve("like-1-predictions.txt"));
+        Feed expected = new Feed(IntStream.range(0, click.size())
+                .mapToObj(index -> new RankedPost(
+                        index, index + 1, Float.parseFloat(click.get(index)) + 2.5 * Float.parseFloat(like.get(index))))
+                .sorted(Comparator.comparingDouble(post -> -post.score()))
+                .limit(5)
+                .toList());
+
+        String output = runReadmeCommands(directory);
+
+        assertThat(output.lines().filter(line -> line.startsWith("{\"ranked\"")))
+                .map(line -> Json.parse(line.getBytes(UTF_8), Feed.class, "output line"))
+                .containsExactly(expected, expected);
+        assertThat(output).containsSubsequence("max_score_distance", "The rollout was rejected.", "rollback");
+    }
+
+    private String runReadmeCommands(Path directory) throws IOException, InterruptedException {
         String commands = SHELL_BLOCK
-                .matcher(Files.readString(EXAMPLE_DIRECTORY.resolve("README.md")))
+                .matcher(Files.readString(directory.resolve("README.md")))
                 .results()
                 .map(block -> block.group(1))
                 .collect(joining());
