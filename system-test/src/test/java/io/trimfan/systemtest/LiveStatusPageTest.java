@@ -155,6 +155,49 @@ class LiveStatusPageTest {
         }
     }
 
+    @Test
+    void canaryShowsItsFeaturesLeavesAndVerdictAndTheNextStartsAfresh() throws IOException {
+        cluster.runCommand("catalog", "apply", cluster.writeFile("hour.json", """
+                {"features":[{"name":"hour","scope":"context","type":"int32"}]}"""));
+        publishModel("like", "2", "hour");
+        try {
+            cluster.runCommand("rollout", "start", "like", "--version=2", "--user-percent=50");
+            busyPage.waitForText("#rollouts .verdict", text -> text.isEqualTo("fail"));
+            busyPage.saveScreenshot(Path.of("target/status-page-canary.png"));
+            assertThat(busyPage.readText("#rollouts"))
+                    .contains("like v1 → v2", "canary for 50% of users", "Leaves\np2-0, p2-1\n")
+                    .contains("Added features\nhour\n", "Removed features\nctr\n");
+            assertThat(busyPage.readText("#problems"))
+                    .contains("FEATURE_NOT_SUPPLIED for feature hour", "fails its checks");
+            idlePage.waitForText("#rollouts .verdict", text -> text.isEqualTo("inconclusive"));
+
+            cluster.runCommand("rollout", "rollback", "like");
+            cluster.runCommand("rollout", "start", "like", "--version=2", "--user-percent=0.00001");
+            busyPage.waitForText("#rollouts", text -> text.contains("0.00001% of users"));
+            assertThat(busyPage.readText("#rollouts .verdict, #rollouts dl")).contains("inconclusive", "canary 0,");
+        } finally {
+            cluster.runCommand("rollout", "rollback", "like");
+        }
+    }
+
+    @Test
+    void canaryWhoseLeafIsPausedIsReportedAsNotRunning() {
+        publishModel("like", "3", "ctr");
+        cluster.runCommand("rollout", "start", "like", "--version=3", "--percent=50");
+        idlePage.waitForText("#rollouts", text -> text.contains("canary on 1 of 2 leaves"));
+        String leafId = idlePage.readText("#rollouts dd:first-of-type");
+        processes.pauseNode(leafId);
+        try {
+            idlePage.waitForText(
+                    "#problems",
+                    text -> text.contains("version 3, runs on no leaf", "leaf " + leafId + " does not answer"));
+            assertThat(idlePage.readText("#rollouts")).contains("canary on 0 of 2 leaves");
+        } finally {
+            processes.resumeNode(leafId);
+            cluster.runCommand("rollout", "rollback", "like");
+        }
+    }
+
     private static Browser.Page logIn(String rootId, Role role) {
         Browser.Page page = browser.openPage(processes.getHttpUri(rootId, "/"));
         page.waitForText("#login", text -> text.contains("requires the score token"));

@@ -3,7 +3,6 @@ package io.trimfan.cli.rollout;
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
-import io.trimfan.core.feature.Feature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +30,7 @@ public record SignatureDiff(
                         sample.estimateSize(after, false),
                         sample.estimateSize(before, true),
                         sample.estimateSize(after, true));
-        return new SignatureDiff(
-                after.getId(), subtractFeatures(after, before), subtractFeatures(before, after), sizeChange);
+        return new SignatureDiff(after.getId(), after.listNamesNotIn(before), before.listNamesNotIn(after), sizeChange);
     }
 
     void printText(OutputOption output) {
@@ -49,13 +47,6 @@ public record SignatureDiff(
                     requiredBytes.perRequestBefore(),
                     requiredBytes.perRequestAfter());
         }
-    }
-
-    private static List<String> subtractFeatures(Signature signature, Signature excluded) {
-        return signature.getFeatures().stream()
-                .map(Feature::name)
-                .filter(name -> excluded.indexOf(name) < 0)
-                .toList();
     }
 
     private static void printFeatures(OutputOption output, char sign, List<String> names) {

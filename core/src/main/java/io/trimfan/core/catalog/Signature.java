@@ -112,6 +112,13 @@ public final class Signature {
         return new SignatureId(digest.getLong(), digest.getLong());
     }
 
+    public List<String> listNamesNotIn(Signature other) {
+        return getFeatures().stream()
+                .map(Feature::name)
+                .filter(name -> other.indexOf(name) < 0)
+                .toList();
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Signature signature && id.equals(signature.id);

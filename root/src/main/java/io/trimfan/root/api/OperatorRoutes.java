@@ -61,12 +61,15 @@ record OperatorRoutes(
                 .build((context, _) -> renderResponse(
                         context, MediaType.parse(Metrics.CONTENT_TYPE), () -> HttpData.ofUtf8(registry.scrape())));
         addJsonRoute(builder, "/v1/status", service::getStatus);
-        addJsonRoute(builder, "/v1/overview", () -> Overview.of(service.getStatus(), traffic.summarizeTraffic()));
+        addJsonRoute(
+                builder,
+                "/v1/overview",
+                () -> Overview.of(service.getStatus(), traffic.summarizeTraffic(), service.getCanaryReports()));
         addJsonRoute(builder, "/v1/inline-features", () -> inlineFeatures.listNames(System.nanoTime()));
         addJsonRoute(builder, "/v1/canaries", this::listCanaryReports);
         addPageAsset(builder, "/", "status.html", MediaType.HTML_UTF_8);
         addPageAsset(builder, "/status.css", "status.css", MediaType.CSS_UTF_8);
-        for (String script : List.of("status.js", "elements.js", "tiles.js", "models.js")) {
+        for (String script : List.of("status.js", "elements.js", "tiles.js", "models.js", "rollouts.js")) {
             addPageAsset(builder, "/" + script, script, MediaType.TEXT_JAVASCRIPT_UTF_8);
         }
     }

@@ -93,6 +93,12 @@ public final class LeafConnection implements LinkListener {
         return announcement;
     }
 
+    /** Returns the other version that the leaf has loaded. */
+    @Nullable
+    Announcement getStandbyVersion() {
+        return standbyVersion;
+    }
+
     /** Returns the canary by user that the leaf has loaded, and scores when a frame names it. */
     public @Nullable Announcement getCanaryVersion() {
         return canaryVersion;

@@ -10,6 +10,7 @@ import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.Announcement;
 import java.net.SocketException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,10 +110,7 @@ final class Replica {
             failing = false;
             reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
         }
-        status = createStatus(
-                endpoint,
-                required ? getReportedHealth(nowNanos) : Health.STANDBY,
-                connection == null ? null : connection.getAnnouncement());
+        status = createStatus(endpoint, required ? getReportedHealth(nowNanos) : Health.STANDBY, connection);
     }
 
     /** Routing needs no such state, because it ejects a silent leaf at once. */
@@ -140,11 +138,18 @@ final class Replica {
     }
 
     private static ReplicaStatus createStatus(
-            LeafEndpoint endpoint, Health health, @Nullable Announcement announcement) {
-        if (announcement == null) {
-            return new ReplicaStatus(endpoint.leafId(), endpoint.address(), health, null, null, null, 0);
+            LeafEndpoint endpoint, Health health, @Nullable LeafConnection connection) {
+        Announcement announcement = connection == null ? null : connection.getAnnouncement();
+        if (connection == null || announcement == null) {
+            return new ReplicaStatus(endpoint.leafId(), endpoint.address(), health, null, null, null, 0, Map.of());
         }
         Signature signature = announcement.signature();
+        Announcement standby = connection.getStandbyVersion();
+        Map<String, Signature> signatures = standby != null
+                        && standby.model().equals(announcement.model())
+                        && !standby.version().equals(announcement.version())
+                ? Map.of(announcement.version(), signature, standby.version(), standby.signature())
+                : Map.of(announcement.version(), signature);
         return new ReplicaStatus(
                 endpoint.leafId(),
                 endpoint.address(),
@@ -152,6 +157,7 @@ final class Replica {
                 announcement.model(),
                 announcement.version(),
                 signature.getId(),
-                signature.getFeatures().size());
+                signature.getFeatures().size(),
+                signatures);
     }
 }

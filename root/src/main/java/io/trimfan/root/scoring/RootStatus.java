@@ -1,8 +1,13 @@
 package io.trimfan.root.scoring;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Deployment;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +42,7 @@ public record RootStatus(
     public record PartitionStatus(
             String partition, @Nullable String model, List<ReplicaStatus> replicas) {}
 
+    /** {@code signatureByVersion} has the active and the standby version. It is too large for the JSON document. */
     public record ReplicaStatus(
             String leafId,
             String address,
@@ -44,7 +50,12 @@ public record RootStatus(
             @Nullable String model,
             @Nullable String version,
             @Nullable SignatureId signatureId,
-            int featureCount) {}
+            int featureCount,
+            @JsonIgnore Map<String, Signature> signatureByVersion) {
+        public ReplicaStatus {
+            signatureByVersion = requireNonNullElse(signatureByVersion, Map.of());
+        }
+    }
 
     /** The state of a root's connection to a leaf. If lanes differ, the first of their states in this order applies. */
     public enum Health {

@@ -46,6 +46,10 @@ export function formatLossPercent(fraction) {
   return Number.isFinite(fraction) ? `${Math.max(0, Math.ceil(fraction * 10000 - 1e-9)) / 100}%` : NO_VALUE;
 }
 
+export function formatVersion(version) {
+  return /^\d/.test(version) ? `v${version}` : version;
+}
+
 export function createChip(state, text) {
   return createElement("span", `chip ${state}`, text);
 }

@@ -1,6 +1,6 @@
-// The partitions with their leaves, the rollouts, and the traffic of each model version.
+// The partitions with their leaves, and the traffic of each model version.
 
-import { createChip, createElement, createTable, formatLossPercent, formatNumber } from "./elements.js";
+import { createChip, createElement, createTable, formatLossPercent, formatNumber, formatVersion } from "./elements.js";
 
 const STATE_LABELS = {
   stable: "stable",
@@ -15,10 +15,6 @@ const STATE_LABELS = {
 
 export function createLegend() {
   return Object.entries(STATE_LABELS).map(([state, label]) => createChip(state, label));
-}
-
-function formatVersion(version) {
-  return /^\d/.test(version) ? `v${version}` : version;
 }
 
 function getVersionState(status, model, version) {
@@ -94,21 +90,4 @@ export function createVersionTables(status, recent) {
   const rows = status.deployments.flatMap((deployment) => createVersionRows(status, recent, deployment));
   const headings = ["Model", "Results missing", "Version", "Results", "Unscored", "p99", "Score p10 / p50 / p90"];
   return rows.length > 0 ? [createTable(headings, rows)] : [];
-}
-
-export function createRollout(status, deployment) {
-  const replicas = status.partitions
-    .filter((partition) => partition.model === deployment.model)
-    .flatMap((partition) => partition.replicas)
-    .filter((replica) => replica.health !== "STANDBY");
-  const canaryCount = replicas.filter((replica) => replica.version === deployment.canary.version).length;
-  const share = createElement("div", "");
-  share.style.width = `${(100 * canaryCount) / Math.max(1, replicas.length)}%`;
-  const summary = `canary on ${canaryCount} of ${replicas.length} leaves, ${deployment.canary.percent}% requested`;
-  return createElement(
-    "div",
-    "rollout",
-    createElement("div", "heading", createElement("h3", "", deployment.model), createElement("span", "muted", summary)),
-    createElement("div", "bar", share),
-  );
 }

@@ -1,7 +1,8 @@
 // Polls v1/overview and renders it.
 
 import { createChip, createElement, renderChildren } from "./elements.js";
-import { createLegend, createPartitions, createRollout, createVersionTables } from "./models.js";
+import { createLegend, createPartitions, createVersionTables } from "./models.js";
+import { createRollout } from "./rollouts.js";
 import { createTiles } from "./tiles.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -20,7 +21,7 @@ function createProblem({ severity, text }) {
   return createElement("li", "", label, " ", text);
 }
 
-function renderOverview({ status, recent, problems }) {
+function renderOverview({ status, recent, rollouts, problems }) {
   document.title = `${status.root_id} · trimfan status`;
   renderChildren("identity", [`root ${status.root_id} · cluster ${status.cluster_id}`]);
   renderChildren("health", [createHealthBadge(problems)]);
@@ -28,8 +29,7 @@ function renderOverview({ status, recent, problems }) {
   document.getElementById("problems").hidden = problems.length === 0;
   renderChildren("tiles", createTiles(recent, status.traffic));
   renderChildren("partitions", createPartitions(status), "No partitions.");
-  const rollouts = status.deployments.filter(({ canary }) => canary).map((entry) => createRollout(status, entry));
-  renderChildren("rollouts", rollouts, "No canary is running.");
+  renderChildren("rollouts", rollouts.map(createRollout), "No canary is running.");
   renderChildren("versions", createVersionTables(status, recent), "No model is deployed.");
 }
 

@@ -13,6 +13,7 @@ import io.trimfan.root.scoring.RootStatus.Traffic;
 import io.trimfan.root.scoring.RootStatus.VersionStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A cluster of 20 partitions of 2 replicas. The first model has a canary, p7 is down, and p9-1 is ejected. */
 final class SampleStatus {
@@ -57,9 +58,9 @@ final class SampleStatus {
 
     private static ReplicaStatus createReplica(String leafId, String model, String version) {
         if (leafId.startsWith("p7-")) {
-            return new ReplicaStatus(leafId, "127.0.0.1:1", Health.DISCONNECTED, null, null, null, 0);
+            return new ReplicaStatus(leafId, "127.0.0.1:1", Health.DISCONNECTED, null, null, null, 0, Map.of());
         }
         Health health = leafId.equals("p9-1") ? Health.EJECTED : Health.SERVING;
-        return new ReplicaStatus(leafId, "127.0.0.1:1", health, model, version, new SignatureId(1, 2), 300);
+        return new ReplicaStatus(leafId, "127.0.0.1:1", health, model, version, new SignatureId(1, 2), 300, Map.of());
     }
 }

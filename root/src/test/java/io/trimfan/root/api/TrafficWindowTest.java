@@ -55,7 +55,7 @@ class TrafficWindowTest {
         window.recordFailure("Score", "RESOURCE_EXHAUSTED");
         window.recordFailure("Score", "INVALID_ARGUMENT");
 
-        assertThat(Overview.of(SampleStatus.createStatus("r0"), window.summarizeTraffic())
+        assertThat(Overview.of(SampleStatus.createStatus("r0"), window.summarizeTraffic(), List.of())
                         .problems())
                 .contains(
                         createProblem(Severity.LOSS, "1 of 1 responses lacked partition p1 (DEADLINE_EXCEEDED)"),
