@@ -1,4 +1,4 @@
-/** The model commands. */
+/** The command that sends one scoring request. */
 @NullMarked
 package io.trimfan.cli.score;
 

@@ -1,8 +1,8 @@
 package io.trimfan.microbench.format;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Floats;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -37,7 +37,6 @@ public final class ResponseMeasurement {
     private static final int CANDIDATE_COUNT = 900;
     private static final int PARTITION_COUNT = 40;
     private static final int ROUND_COUNT = 4;
-    private static final int LOGGED_REQUEST_COUNT = 8;
 
     private final RequestPool pool = new RequestPool(DataShape.MAIN, CANDIDATE_COUNT);
     private final List<PartitionResult> partitions = new ArrayList<>();
@@ -97,33 +96,23 @@ public final class ResponseMeasurement {
 
     private void measureFeatureLog(FeatureLogOptions.Candidates candidates) throws IOException {
         Path directory = Files.createTempDirectory("feature-log");
-        MeterRegistry registry = new SimpleMeterRegistry();
         Catalog catalog = pool.createCatalog();
-        long submitNanos = 0;
+        ScoreResult result = createResult();
+        Ranking ranking = createRankedReply(result).ranking();
+        FeatureLog log = new FeatureLog(
+                new FeatureLogOptions(directory, 1, candidates, 4096, Duration.ofHours(1)),
+                "r0",
+                new SimpleMeterRegistry());
         long startNanos = System.nanoTime();
-        try (FeatureLog log = new FeatureLog(
-                new FeatureLogOptions(directory, 1, candidates, 4096, Duration.ofHours(1)), "r0", registry)) {
-            for (int count = 0; count < LOGGED_REQUEST_COUNT; count++) {
-                ScoreResult result = createResult();
-                Ranking ranking = createRankedReply(result).ranking();
-                submitNanos -= System.nanoTime();
-                log.submitRequest("feed", result, ranking, catalog);
-                submitNanos += System.nanoTime();
-            }
-        }
-        double writtenCount = registry.counter("trimfan.root.feature.log.requests", "outcome", "WRITTEN")
-                .count();
+        log.submitRequest("feed", result, ranking, catalog);
+        long queuedNanos = System.nanoTime();
+        log.close();
         System.out.printf(
-                "  feature log, %s: %.0f us to queue, %.0f ms to write, %.0f bytes; %.0f of %d written%n",
+                "  feature log, %s: %d us to queue, %d ms to write, %d bytes%n",
                 candidates,
-                submitNanos / 1e3 / LOGGED_REQUEST_COUNT,
-                (System.nanoTime() - startNanos) / 1e6 / writtenCount,
-                MoreFiles.listFiles(directory).stream()
-                                .mapToLong(file -> file.toFile().length())
-                                .sum()
-                        / writtenCount,
-                writtenCount,
-                LOGGED_REQUEST_COUNT);
+                (queuedNanos - startNanos) / 1000,
+                (System.nanoTime() - queuedNanos) / 1_000_000,
+                Files.size(Iterables.getOnlyElement(MoreFiles.listFiles(directory))));
         MoreFiles.deleteRecursively(directory);
     }
 

@@ -2,7 +2,8 @@ package io.trimfan.root.featurelog;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.TrimfanException;
@@ -29,7 +30,10 @@ import org.slf4j.LoggerFactory;
 public final class FeatureLog implements AutoCloseable {
     private static final int MAX_QUEUED_BYTES =
             (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
-    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+    /** How long a stopping root keeps writing queued requests. It then drops the rest, to finish the open file. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
 
     private static final Logger logger = LoggerFactory.getLogger(FeatureLog.class);
 
@@ -39,6 +43,7 @@ public final class FeatureLog implements AutoCloseable {
     private final Counter writtenRequests;
     private final Counter queueFullRequests;
     private final Counter failedRequests;
+    private volatile boolean dropsQueuedRequests;
 
     // Only the writer's thread accesses these.
     private final LogDirectory directory;
@@ -100,7 +105,11 @@ public final class FeatureLog implements AutoCloseable {
         }
         ServedRequest request = view.copyRows();
         writer.execute(() -> {
-            writeRequest(request);
+            if (dropsQueuedRequests) {
+                queueFullRequests.increment();
+            } else {
+                writeRequest(request);
+            }
             queueBytes.release(size);
         });
     }
@@ -160,10 +169,19 @@ public final class FeatureLog implements AutoCloseable {
         file = null;
     }
 
+    @VisibleForTesting
+    boolean isDroppingQueuedRequests() {
+        return dropsQueuedRequests;
+    }
+
     /** Writes the queued requests and publishes the open file, unless that takes too long. */
     @Override
     public void close() {
         writer.execute(this::publishFile);
-        MoreExecutors.shutdownAndAwaitTermination(writer, CLOSE_TIMEOUT);
+        writer.shutdown();
+        dropsQueuedRequests = !Uninterruptibles.awaitTerminationUninterruptibly(writer, DRAIN_TIMEOUT);
+        if (!Uninterruptibles.awaitTerminationUninterruptibly(writer, CLOSE_TIMEOUT)) {
+            logger.warn("Stopping without the feature log's last file, because the writer is still busy");
+        }
     }
 }

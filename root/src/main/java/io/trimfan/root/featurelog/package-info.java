@@ -1,4 +1,4 @@
-/** The boundary between the client API and the scoring engine. */
+/** Logs a sample of the served requests, for training. */
 @NullMarked
 package io.trimfan.root.featurelog;
 

@@ -1,4 +1,4 @@
-/** The boundary between the client API and the scoring engine. */
+/** Blends the scores of several models into one ranking. */
 @NullMarked
 package io.trimfan.root.ranking;
 

@@ -1,4 +1,4 @@
-/** The boundary between the client API and the scoring engine. */
+/** What the status page shows: recent traffic, running canaries and problems. */
 @NullMarked
 package io.trimfan.root.status;
 

@@ -84,6 +84,20 @@ class FeatureLogTest {
     }
 
     @Test
+    void closingDropsTheBacklogAndKeepsTheOpenFile() throws IOException {
+        FeatureLog log = openLog(1, Candidates.ALL);
+        submitRequest(log, createResult(1));
+        writer.execute(() -> await().atMost(TIMEOUT).until(log::isDroppingQueuedRequests));
+        submitRequest(log, createResult(2));
+        await().atMost(TIMEOUT).until(() -> writer.getCompletedTaskCount() == 1);
+
+        log.close();
+
+        assertThat(readLines()).singleElement().asString().contains("\"id\":\"1\"");
+        assertThat(countRequests("QUEUE_FULL")).isOne();
+    }
+
+    @Test
     void oldestOwnFilesAreDeletedAtTheLimit() throws IOException {
         Path otherRootFile =
                 Files.write(directory.resolve("served-v1-20200101T000000000000Z-x-r0.jsonl.gz"), new byte[2 << 20]);
