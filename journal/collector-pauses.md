@@ -34,5 +34,6 @@ A model of tens of megabytes fills the young generation with live objects, and w
 
 ## Roots and the store
 
-A root's young collections took 2.3 to 9.9 ms (25 in a row), so roots are unchanged. A store node's copied 12 to 15 MB of recent log
+With a 2 GB heap, a root's young collections took 2.3 to 9.9 ms (25 in a row). On a 32 GB machine the default heap grew to 12 GB, and they took 10 to
+21 ms. So the default is now 1 GB plus twice the cache. The script derives it, because a running JVM cannot lower its limit. A store node's copied 12 to 15 MB of recent log
 entries, in a median of 19 ms. With a young generation of 48 MB in place of 192 the median is 5.5 ms.

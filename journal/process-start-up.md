@@ -56,7 +56,7 @@ Roots have since moved to G1, because the cache now keeps its rows in slabs that
 ## Limiting warm-ups
 
 Warm-ups ended after 8 s (leaf) or 10 s (root) of wall-clock time, so a node on a busy machine became ready while still
-cold. Leaves without row reuse made up for that with an extra pass of frames. `WarmUpBudget` now counts the process's CPU
+cold. Leaves without row reuse made up for that with an extra pass of frames. `WarmUpRunner` now counts the process's CPU
 time, and the extra pass is gone. A root counts only scored calls: 3 to 8% of its warm-up calls are refused.
 
 | | CPU s for all calls, measured | CPU limit, s | Timeout, s | Enclosing timeout |
@@ -81,6 +81,31 @@ The timeout includes the wait for an idle compiler. Cells list every run, pinned
 - The work of the extra pass moved from a leaf's start to its first deployment.
 - With 14 leaves on four cores, 6 of 28 leaf warm-ups reached the timeout, after 7.6 to 8.4 CPU s. A longer timeout would
   endanger the deployment's.
+
+## A shorter root warm-up
+
+A root of 4 cores needed 30 to 45 s, and the aim was 10 s. The machine was at load averages of 60 to 120, so only CPU time was measured, with
+`ActiveProcessorCount=4` and without pre-touching. Each root then got 150 requests per second at once, on 4 partitions, with an empty cache.
+Rows are single runs.
+
+| Warm-up | CPU s until ready | Of that C2 | Serving threads' ms per request in seconds 0-2, 2-5, 5-10, 15-25 |
+| --- | --- | --- | --- |
+| 12,000 calls and as many refusals through the API, cut at 60 CPU s | 68 | 33 | 5.0, 3.0, 2.7, 2.7 |
+| None | 10 | 5 | 18.3, 5.5, 4.6, 3.5, and 3.7 cores of compilation at first |
+| 600 large calls through the API, cut at 20 CPU s | 30 | 12 | 17.2, 14.4, 6.1, 3.6 |
+| The same, cut at 30 CPU s | 40 | 17 | 8.0, 7.4, 5.0, 3.7 |
+| 1,000 calls to the engine, 1,500 through the API | 45 | 17 | 6.4, 6.0, 6.2, 3.2 |
+| **Chosen:** 1,000 calls to the engine, 500 through the API | 36 to 39 | 16 | 5.0, 3.7, 2.3, 2.2 |
+
+- Half of C2's work was for code that runs once per request, in Armeria, in HTTP/2 and in the warm-up's own client. C1's code for it costs little.
+- Cutting the warm-up by CPU time alone was nearly as bad as none, probably because the vector kernels were still queued.
+- C2 spent about a tenth of its time on the class loader. Higher thresholds for those classes removed that.
+- The real server's routes used to load their classes after the warm-up. A second thread now does that while the engine warms up.
+- The run of the chosen variant was confined to four cores that other programs also used, and completed only 83% within 1 s. The two rows above it
+  were not confined, and completed everything. The first seconds on an idle machine are not measured here.
+- **The ahead-of-time cache gains less than expected:** 35.3 and 36.0 CPU s against 38.4 and 38.9. The hope was its method profiles. But JDK 25 cannot
+  archive a module graph that has an incubator module, so with the Vector API the cache has neither linked classes nor profiles. It stays optional.
+- Pre-touching a 2 GB heap took 0.3 CPU s on pages that the virtual machine had used before, and 8 to 10 s on new ones.
 
 ## Ports
 

@@ -65,8 +65,7 @@ final class SimulatedLink implements Link {
         if (message instanceof Message.ScoreRequest || message instanceof Message.ScoreReply) {
             lastDeliveryNanos = Math.max(lastDeliveryNanos, process.consumeFrameCpu(scoringNanos));
         }
-        // Only the readiness endpoint, which is not simulated, depends on an acknowledgement.
-        if (!closed && !(message instanceof Message.Acknowledgement)) {
+        if (!closed) {
             Runnable delivery = () -> deliver(() -> peer.receiveFrame(bytes, corrupt));
             if (process.uplink == null) {
                 delivery.run();
