@@ -11,8 +11,8 @@ import io.trimfan.node.TlsFiles;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.root.api.ApiServer;
 import io.trimfan.root.engine.EngineSettings;
-import io.trimfan.root.engine.LaneRuntime;
 import io.trimfan.root.engine.ScoringEngine;
+import io.trimfan.root.engine.WorkerRuntime;
 import io.trimfan.root.featurelog.FeatureLog;
 import io.trimfan.root.featurelog.FeatureLogOptions;
 import io.trimfan.root.fetch.RowSource;
@@ -45,7 +45,7 @@ public final class RootServer implements AutoCloseable {
     private final PrometheusMeterRegistry meterRegistry = Metrics.createRegistry();
     private final FeatureStore store;
     private final RegistryClient registry;
-    private final EventLoops lanes;
+    private final EventLoops workers;
     private final SenderPool senders;
     private final EngineSettings settings;
     private final ScoringEngine engine;
@@ -67,10 +67,10 @@ public final class RootServer implements AutoCloseable {
         SslContext sslContext = tls == null ? null : tls.createClientContext();
         store = FeatureStore.open(options.featureStore(), node.credentials());
         registry = RegistryClient.connect(node.registry(), node.credentials());
-        lanes = new EventLoops("lane", node.threadCount());
+        workers = new EventLoops("worker", node.threadCount());
         senders = new SenderPool(node.threadCount());
-        List<LaneRuntime> runtimes = lanes.getSchedulers().stream()
-                .map(scheduler -> new LaneRuntime(
+        List<WorkerRuntime> runtimes = workers.getSchedulers().stream()
+                .map(scheduler -> new WorkerRuntime(
                         scheduler,
                         ZeroCopyConnector.wrapIfSupported(
                                 new NettyConnector(scheduler, sslContext, congestionControl), senders)))
@@ -136,7 +136,7 @@ public final class RootServer implements AutoCloseable {
             server.close();
         }
         registry.close();
-        lanes.close();
+        workers.close();
         senders.close();
         store.close();
         if (featureLog != null) {

@@ -1,4 +1,4 @@
 package io.trimfan.bench.roofline;
 
-/** Per lane: a closed loop of {@code concurrency} requests, or if that is 0, Poisson arrivals at {@code rate}. */
+/** Per worker: a closed loop of {@code concurrency} requests, or if that is 0, Poisson arrivals at {@code rate}. */
 public record Load(double seconds, int concurrency, double rate) {}

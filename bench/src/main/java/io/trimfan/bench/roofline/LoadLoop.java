@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Drives one lane with one {@link Load}. Only the lane's event loop touches its state. */
+/** Drives one worker with one {@link Load}. Only the worker's event loop touches its state. */
 final class LoadLoop {
     private final class Request {
         private final long startNanos = System.nanoTime();

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The root and leaf processes of a measurement. Each root answers a job with {@link RooflineRoot#runLanes}. */
+/** The root and leaf processes of a measurement. Each root answers a job with {@link RooflineRoot#runWorkers}. */
 public final class MeasuredProcesses implements AutoCloseable {
     private final ListMultimap<NodeRole, ChildProcess> processes = LinkedListMultimap.create();
     private final List<ChildProcess> roots = processes.get(NodeRole.ROOT);

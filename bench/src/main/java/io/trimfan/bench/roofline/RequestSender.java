@@ -1,8 +1,8 @@
 package io.trimfan.bench.roofline;
 
-/** One lane's connections to every leaf. */
+/** One worker's connections to every leaf. */
 public interface RequestSender extends AutoCloseable {
-    /** Sends a payload to each partition, and runs {@code replyListener} per reply, all on the lane's event loop. */
+    /** Sends a payload to each partition, and runs {@code replyListener} per reply, all on the worker's event loop. */
     void sendRequest(Runnable replyListener);
 
     @Override

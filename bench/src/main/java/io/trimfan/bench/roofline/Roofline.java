@@ -28,7 +28,7 @@ public final class Roofline implements AutoCloseable {
      */
     public record Options(
             int rootCount,
-            int laneCount,
+            int workerCount,
             double seconds,
             List<String> remoteLeaves,
             String congestionControl,
@@ -37,7 +37,7 @@ public final class Roofline implements AutoCloseable {
     /**
      * One measurement.
      *
-     * @param concurrency the open requests per lane, or 0 for Poisson arrivals
+     * @param concurrency the open requests per worker, or 0 for Poisson arrivals
      * @param cpuMsPerRequest by role, of the processes on this machine
      */
     public record Point(
@@ -74,8 +74,8 @@ public final class Roofline implements AutoCloseable {
                 .toList();
         double maxRate =
                 closedLoop.stream().mapToDouble(Point::requestsPerSecond).max().orElseThrow();
-        double laneRate = Math.min(rate, maxRate / 2) / (options.rootCount() * options.laneCount());
-        Point fixedRate = measureLoad(partitions, new Load(2 * options.seconds(), 0, laneRate));
+        double workerRate = Math.min(rate, maxRate / 2) / (options.rootCount() * options.workerCount());
+        Point fixedRate = measureLoad(partitions, new Load(2 * options.seconds(), 0, workerRate));
         return new Result(partitions.stream().mapToLong(Partition::requestSize).sum(), maxRate, closedLoop, fixedRate);
     }
 
@@ -106,8 +106,8 @@ public final class Roofline implements AutoCloseable {
 
     private Point measureLoad(List<Partition> partitions, Load load) {
         int replySize = (int) (candidateCount * Float.BYTES);
-        Job job =
-                new Job(partitions, replySize, options.laneCount(), options.congestionControl(), options.credentials());
+        Job job = new Job(
+                partitions, replySize, options.workerCount(), options.congestionControl(), options.credentials());
         return processes.measureLoads(job, List.of(load)).getFirst();
     }
 

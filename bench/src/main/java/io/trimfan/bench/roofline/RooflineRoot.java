@@ -32,7 +32,7 @@ public final class RooflineRoot {
     record Job(
             List<Partition> partitions,
             int replySize,
-            int laneCount,
+            int workerCount,
             String congestionControl,
             @Nullable Path credentials) {}
 
@@ -50,29 +50,29 @@ public final class RooflineRoot {
         Map<Integer, ByteBuf> payloadBySize = Maps.toMap(
                 Lists.transform(job.partitions(), Partition::requestSize),
                 size -> Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(size)));
-        runLanes(
+        runWorkers(
                 EpollIoHandler.newFactory(),
-                job.laneCount(),
+                job.workerCount(),
                 job.partitions().size(),
-                eventLoop -> new RooflineLane(eventLoop, job, payloadBySize, credentials));
+                eventLoop -> new RooflineWorker(eventLoop, job, payloadBySize, credentials));
     }
 
-    /** Connects the lanes, and sends the loads of one {@link MeasuredProcesses#measureLoads} call. */
-    public static void runLanes(
+    /** Connects the workers, and sends the loads of one {@link MeasuredProcesses#measureLoads} call. */
+    public static void runWorkers(
             IoHandlerFactory ioHandlers,
-            int laneCount,
+            int workerCount,
             int partitionCount,
-            Function<EventLoop, RequestSender> laneFactory) {
+            Function<EventLoop, RequestSender> workerFactory) {
         EventLoopGroup eventLoops =
-                new MultiThreadIoEventLoopGroup(laneCount, new DefaultThreadFactory("lane", true), ioHandlers);
-        Map<EventLoop, RequestSender> lanes =
-                Maps.toMap(Stream.generate(eventLoops::next).limit(laneCount).toList(), laneFactory::apply);
+                new MultiThreadIoEventLoopGroup(workerCount, new DefaultThreadFactory("worker", true), ioHandlers);
+        Map<EventLoop, RequestSender> workers =
+                Maps.toMap(Stream.generate(eventLoops::next).limit(workerCount).toList(), workerFactory::apply);
         ChildProcess.sendReply("connected");
         int loadCount = ChildProcess.readCommand(Integer.class);
         for (int index = 0; index < loadCount; index++) {
             Load load = ChildProcess.readCommand(Load.class);
-            List<CompletableFuture<List<Double>>> results = lanes.entrySet().stream()
-                    .map(lane -> new LoadLoop(lane.getKey(), lane.getValue(), partitionCount, load)
+            List<CompletableFuture<List<Double>>> results = workers.entrySet().stream()
+                    .map(worker -> new LoadLoop(worker.getKey(), worker.getValue(), partitionCount, load)
                             .sendLoad()
                             .orTimeout((long) load.seconds() + DRAIN_TIMEOUT_SECONDS, SECONDS))
                     .toList();
@@ -80,7 +80,7 @@ public final class RooflineRoot {
                     results.stream().flatMap(result -> result.join().stream()).toList());
         }
         ChildProcess.readCommand(String.class);
-        lanes.values().forEach(RequestSender::close);
+        workers.values().forEach(RequestSender::close);
         var _ = eventLoops.shutdownGracefully();
     }
 }

@@ -43,7 +43,7 @@ final class RooflineCommand implements Runnable {
             names = "--threads",
             paramLabel = "N",
             description = "Threads per root, each connected to every leaf. Default: 8.")
-    private int laneCount = 8;
+    private int workerCount = 8;
 
     @Option(
             names = "--congestion-control",
@@ -71,16 +71,16 @@ final class RooflineCommand implements Runnable {
                 requireNonNullElse(rate, workload.traffic().phases().getFirst().requestsPerSecond());
         Roofline.Options options = new Roofline.Options(
                 requireNonNullElse(rootCount, workload.rootCount()),
-                laneCount,
+                workerCount,
                 duration.toMillis() / 1000.0,
                 Stream.of(leaves).map(HostAndPort::toString).toList(),
                 congestionControl,
                 leaves.length == 0 ? null : credentials);
-        if (!DoubleStream.of(fixedRate, options.seconds(), options.rootCount(), laneCount)
+        if (!DoubleStream.of(fixedRate, options.seconds(), options.rootCount(), workerCount)
                 .allMatch(value -> value > 0)) {
             throw invalidArgument(
                     "--rate=%s, --duration=%ss, --roots=%d and --threads=%d must all be positive",
-                    fixedRate, options.seconds(), options.rootCount(), laneCount);
+                    fixedRate, options.seconds(), options.rootCount(), workerCount);
         }
         try (Roofline roofline = new Roofline(workload, options)) {
             Roofline.Result result = roofline.runMeasurements(fixedRate);

@@ -91,10 +91,10 @@ public final class FeedMeasurement implements Callable<Integer> {
         try (FeatureStore writer = FeatureStore.open(uri);
                 FeatureStore reader = FeatureStore.open(uri);
                 FeatureStore otherRoots = FeatureStore.open(uri);
-                EventLoops lanes = new EventLoops("lane", 1);
+                EventLoops workers = new EventLoops("worker", 1);
                 ExecutorService executor = Executors.newCachedThreadPool()) {
-            Scheduler lane = lanes.getSchedulers().getFirst();
-            RowCache cache = new RowCache(RowSource.of(reader), 448 << 20, lane, meters);
+            Scheduler worker = workers.getSchedulers().getFirst();
+            RowCache cache = new RowCache(RowSource.of(reader), 448 << 20, worker, meters);
             reader.subscribe(cache);
             long loadStartNanos = System.nanoTime();
             for (int firstId = 0; firstId < postCount; firstId += 20 * ROWS_PER_BATCH) {
@@ -130,11 +130,11 @@ public final class FeedMeasurement implements Callable<Integer> {
                     case "subscribe" ->
                         executor.execute(() -> IntStream.range(0, 149)
                                 .forEach(_ -> otherRoots.subscribe(
-                                        new RowCache(RowSource.of(otherRoots), 0, lane, new SimpleMeterRegistry()))));
+                                        new RowCache(RowSource.of(otherRoots), 0, worker, new SimpleMeterRegistry()))));
                     default ->
                         new ProcessBuilder("sh", "-c", action).inheritIO().start();
                 }
-                System.out.printf("%.30s: %s%n", phase, measureLookups(cache, lane, seconds));
+                System.out.printf("%.30s: %s%n", phase, measureLookups(cache, worker, seconds));
             }
         }
         return 0;
@@ -166,7 +166,7 @@ public final class FeedMeasurement implements Callable<Integer> {
         });
     }
 
-    private String measureLookups(RowCache cache, Scheduler lane, int seconds) {
+    private String measureLookups(RowCache cache, Scheduler worker, int seconds) {
         double initialReadCount = meters.counter("trimfan.root.fetch.rows").count();
         double initialGapCount =
                 meters.get("trimfan.root.feed.gaps").functionCounter().count();
@@ -174,7 +174,7 @@ public final class FeedMeasurement implements Callable<Integer> {
         hotRevisionCount.set(0);
         writtenRowCount.set(0);
         String latency = OpenLoop.runOperations(
-                lookupRate, seconds, OpenLoop.findProcesses(serverIds), random -> lookUpRows(cache, lane, random));
+                lookupRate, seconds, OpenLoop.findProcesses(serverIds), random -> lookUpRows(cache, worker, random));
         return "%s; read=%.2f%% staleness=%.2f s gaps=%.0f hot revisions=%.1f/s writes=%d/s"
                 .formatted(
                         latency,
@@ -189,7 +189,7 @@ public final class FeedMeasurement implements Callable<Integer> {
                         writtenRowCount.get() / seconds);
     }
 
-    private CompletableFuture<?> lookUpRows(RowCache cache, Scheduler lane, SplittableRandom random) {
+    private CompletableFuture<?> lookUpRows(RowCache cache, Scheduler worker, SplittableRandom random) {
         long[] ids = uniform
                 ? random.longs(CANDIDATE_COUNT, 0, postCount).toArray()
                 : SyntheticRows.drawZipfIds(random, postCount, CANDIDATE_COUNT);
@@ -200,7 +200,7 @@ public final class FeedMeasurement implements Callable<Integer> {
         return lookup.getCompletion()
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, FETCH_TIMEOUT_MILLIS, MILLISECONDS)
-                .thenRunAsync(() -> checkRows(lookup.collectRows(), startNanos), lane);
+                .thenRunAsync(() -> checkRows(lookup.collectRows(), startNanos), worker);
     }
 
     private void checkRows(FetchedRows rows, long startNanos) {

@@ -7,7 +7,7 @@ import java.util.List;
 /** A {@link ChildProcess} that builds each request's payloads from columns, and sends them as a design says. */
 final class ComparisonRoot {
     /** A root's default on a machine with at least as many cores. */
-    static final int LANE_COUNT = 16;
+    static final int WORKER_COUNT = 16;
 
     record Job(Design design, RequestShape shape, List<List<Integer>> portsByPartition) {}
 
@@ -16,9 +16,9 @@ final class ComparisonRoot {
     public static void main(String[] arguments) {
         while (true) {
             Job job = ChildProcess.readCommand(Job.class);
-            RooflineRoot.runLanes(
+            RooflineRoot.runWorkers(
                     job.design().createIoHandlerFactory(),
-                    LANE_COUNT,
+                    WORKER_COUNT,
                     job.portsByPartition().size(),
                     eventLoop -> switch (job.design()) {
                         case GRPC -> new GrpcSender(eventLoop, job);

@@ -14,7 +14,7 @@ import io.trimfan.bench.roofline.RequestSender;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
-/** Copies each signature's columns into a reused array, and makes one call per partition from the lane's thread. */
+/** Copies each signature's columns into a reused array, and makes one call per partition from the worker's thread. */
 final class GrpcSender implements RequestSender {
     private final MethodDescriptor<ByteBuffer, ByteBuffer> method = GrpcMethod.createDescriptor();
     private final RequestShape shape;

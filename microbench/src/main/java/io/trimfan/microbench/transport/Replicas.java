@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** One lane's connections, of type {@code C}, to the replicas of every partition. */
+/** One worker's connections, of type {@code C}, to the replicas of every partition. */
 record Replicas<C>(List<List<C>> connectionsByPartition) {
     static <C> Replicas<C> connectAll(List<List<Integer>> portsByPartition, Function<InetSocketAddress, C> connector) {
         return new Replicas<>(portsByPartition.stream()

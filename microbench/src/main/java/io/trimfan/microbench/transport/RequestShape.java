@@ -84,7 +84,7 @@ record RequestShape(int rowCount, int columnBytes, List<PayloadShape> payloads) 
                         payloads, payload -> PayloadShape.of(payload.columns().subList(0, 1), payload.partitions())));
     }
 
-    /** Returns one lane's off-heap columns, with random content. */
+    /** Returns one worker's off-heap columns, with random content. */
     MemorySegment allocateColumns() {
         byte[] content = new byte[columnBytes];
         ThreadLocalRandom.current().nextBytes(content);

@@ -81,15 +81,15 @@ public final class TransportComparison implements AutoCloseable {
     }
 
     private void measureDesign(Design design) {
-        double laneRate = workload.traffic().phases().getFirst().requestsPerSecond()
-                / (workload.rootCount() * ComparisonRoot.LANE_COUNT);
+        double workerRate = workload.traffic().phases().getFirst().requestsPerSecond()
+                / (workload.rootCount() * ComparisonRoot.WORKER_COUNT);
         // The first load lets the new connections' windows and buffers grow.
         List<Point> points = measureLoads(
                 design,
                 shape,
                 createClosedLoop(seconds / 2),
                 createClosedLoop(seconds),
-                new Load(seconds, 0, laneRate));
+                new Load(seconds, 0, workerRate));
         IO.println("%-15s | %s | %s".formatted(design, formatPoint(points.get(1)), formatPoint(points.get(2))));
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses the excess under overload, so that the other requests finish in time. Thread-safe.
  *
- * <p>A {@link QueueMonitor} watches each stage: the root's lanes, the store, each partition and whole responses. Overload
+ * <p>A {@link QueueMonitor} watches each stage: the root's workers, the store, each partition and whole responses. Overload
  * begins when a stage has a standing queue, which makes it a bottleneck. A {@link LinkBacklog} refuses independently of that.
  *
  * <p>Under overload, a limit applies to the total cost of the requests in progress. By Little's law, changing it by the
@@ -33,13 +33,13 @@ public final class AdmissionController {
 
     private static final long RECOVERY_NANOS = SECONDS.toNanos(2);
 
-    /** A request waits for its lane to start, after its fetch, and for its partitions' two round trips. */
-    private static final int LANE_WAITS_PER_REQUEST = 4;
+    /** A request waits for its worker to start, after its fetch, and for its partitions' two round trips. */
+    private static final int WORKER_WAITS_PER_REQUEST = 4;
 
     private final LongSupplier clock;
     private final RowMemory rowMemory;
     private final LinkBacklog linkBacklog;
-    private final QueueMonitor laneQueue = new QueueMonitor(/* measuresWait= */ true);
+    private final QueueMonitor workerQueue = new QueueMonitor(/* measuresWait= */ true);
     private final QueueMonitor storeQueue = new QueueMonitor(/* measuresWait= */ false);
     private final QueueMonitor responseQueue = new QueueMonitor(/* measuresWait= */ false);
     private final Map<String, QueueMonitor> partitionQueues = new ConcurrentHashMap<>();
@@ -129,13 +129,13 @@ public final class AdmissionController {
     }
 
     /** A request that is not {@code complete} may have waited for a timeout, which says nothing about queues. */
-    synchronized void finishRequest(RequestPermit.Share share, long laneWaitNanos, boolean complete) {
+    synchronized void finishRequest(RequestPermit.Share share, long workerWaitNanos, boolean complete) {
         long nowNanos = getNanoTime();
         cancelRequest(share);
         if (share.hasSlowUpload()) {
             return;
         }
-        laneQueue.recordLatency(LANE_WAITS_PER_REQUEST * laneWaitNanos);
+        workerQueue.recordLatency(WORKER_WAITS_PER_REQUEST * workerWaitNanos);
         if (complete) {
             responseQueue.recordLatency(nowNanos - share.startNanos());
         }
@@ -161,7 +161,7 @@ public final class AdmissionController {
         Delay delay = Delay.NONE;
         boolean hasBottleneck = false;
         for (QueueMonitor queue :
-                Iterables.concat(List.of(laneQueue, storeQueue, responseQueue), partitionQueues.values())) {
+                Iterables.concat(List.of(workerQueue, storeQueue, responseQueue), partitionQueues.values())) {
             Delay queueDelay = queue.closeWindow(window, isOverloaded());
             if (queue.isBottleneck()) {
                 hasBottleneck = true;

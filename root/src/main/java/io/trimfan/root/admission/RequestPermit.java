@@ -52,7 +52,7 @@ public final class RequestPermit implements Permit {
     private @Nullable Share share;
 
     @GuardedBy("this")
-    private long maxLaneWaitNanos;
+    private long maxWorkerWaitNanos;
 
     RequestPermit(AdmissionController controller, RowMemory rowMemory) {
         this.controller = controller;
@@ -80,9 +80,10 @@ public final class RequestPermit implements Permit {
         rowSize = connectionRowSize;
     }
 
-    /** Whether the request's rows exceed the buffers of a lane, judging by its connection's recent ones. */
+    /** Whether the request's rows exceed the buffers of a worker, judging by its connection's recent ones. */
     public synchronized boolean hasLargeRows(ScoreQuery query, Catalog catalog) {
-        return rowMemory.estimateRowBytes(rowSize, catalog, query.candidateIds().length) > RowMemory.LANE_BUFFER_BYTES;
+        return rowMemory.estimateRowBytes(rowSize, catalog, query.candidateIds().length)
+                > RowMemory.WORKER_BUFFER_BYTES;
     }
 
     /** Takes the share of a decoded request, or throws {@link Code#RESOURCE_EXHAUSTED}. */
@@ -100,9 +101,9 @@ public final class RequestPermit implements Permit {
                 bodyNanos, timeoutNanos, bodyNanos - admissionNanos > timeoutNanos / 2, cost, partitionCount, memory);
     }
 
-    /** Records how long one of the request's tasks waited for its lane after it was due. */
-    public synchronized void recordLaneWait(long waitNanos) {
-        maxLaneWaitNanos = Math.max(maxLaneWaitNanos, waitNanos);
+    /** Records how long one of the request's tasks waited for its worker after it was due. */
+    public synchronized void recordWorkerWait(long waitNanos) {
+        maxWorkerWaitNanos = Math.max(maxWorkerWaitNanos, waitNanos);
     }
 
     /** Counts the fetched rows, or throws {@link Code#RESOURCE_EXHAUSTED} or {@link Code#TOO_LARGE}. */
@@ -132,7 +133,7 @@ public final class RequestPermit implements Permit {
     public synchronized void release() {
         if (share != null) {
             share.memory.close();
-            controller.finishRequest(share, maxLaneWaitNanos, isComplete);
+            controller.finishRequest(share, maxWorkerWaitNanos, isComplete);
             share = null;
         }
     }

@@ -14,8 +14,8 @@ import io.trimfan.root.scoring.RecentRowSize;
  * reserves an estimate first, and the actual size then. Thread-safe.
  */
 final class RowMemory {
-    /** A lane reuses buffers of this size. The columns and payload of further rows each take as much as the rows. */
-    static final long LANE_BUFFER_BYTES = 16 << 20;
+    /** A worker reuses buffers of this size. The columns and payload of further rows each take as much as the rows. */
+    static final long WORKER_BUFFER_BYTES = 16 << 20;
 
     private record CatalogRowSize(Catalog catalog, long byteCount) {}
 
@@ -94,7 +94,7 @@ final class RowMemory {
 
     private static long computeBytes(long rowBytes, int candidateCount, int partitionCount) {
         return rowBytes
-                + 2 * Math.max(0, rowBytes - LANE_BUFFER_BYTES)
+                + 2 * Math.max(0, rowBytes - WORKER_BUFFER_BYTES)
                 + (long) Float.BYTES * candidateCount * partitionCount;
     }
 

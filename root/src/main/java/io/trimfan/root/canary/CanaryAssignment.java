@@ -9,7 +9,7 @@ import io.trimfan.core.deployment.Canary.Mode;
 import io.trimfan.root.scoring.PartitionResult;
 import org.jspecify.annotations.Nullable;
 
-/** One request's part in one model's canary, which all of the model's partitions share. Only the request's lane accesses it. */
+/** One request's part in one model's canary, which all of the model's partitions share. Only the request's worker accesses it. */
 public final class CanaryAssignment {
     private static final int SAMPLED_SCORE_COUNT = 4;
 

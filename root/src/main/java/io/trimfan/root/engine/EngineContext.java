@@ -5,7 +5,7 @@ import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.metrics.RootMetrics;
 import io.trimfan.root.replica.ClusterView;
 
-/** The thread-safe parts of the engine, which all lanes share. */
+/** The thread-safe parts of the engine, which all workers share. */
 record EngineContext(
         EngineSettings settings,
         ClusterView view,

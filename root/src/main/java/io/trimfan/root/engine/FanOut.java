@@ -42,7 +42,7 @@ final class FanOut implements PartitionCall.Listener {
     }
 
     private final EngineContext context;
-    private final Lane lane;
+    private final Worker worker;
     private final FanOutInput input;
     private final Listener listener;
     private final PayloadFactory payloads;
@@ -58,19 +58,19 @@ final class FanOut implements PartitionCall.Listener {
 
     private boolean finished;
 
-    FanOut(EngineContext context, Lane lane, FanOutInput input, FeatureSnapshot snapshot, Listener listener) {
+    FanOut(EngineContext context, Worker worker, FanOutInput input, FeatureSnapshot snapshot, Listener listener) {
         this.context = context;
-        this.lane = lane;
+        this.worker = worker;
         this.input = input;
         this.listener = listener;
-        payloads = new PayloadFactory(lane, snapshot);
+        payloads = new PayloadFactory(worker, snapshot);
         callContext = new CallContext(
                 context,
-                lane.scheduler(),
+                worker.scheduler(),
                 input,
                 payloads,
-                new ValueLoader(context.rowCache(), lane, input, payloads, this::runStep),
-                new FrameSender(context.metrics(), lane.scheduler(), input, payloads));
+                new ValueLoader(context.rowCache(), worker, input, payloads, this::runStep),
+                new FrameSender(context.metrics(), worker.scheduler(), input, payloads));
     }
 
     /** Selects each partition's leaf, and returns what sends the frames. Failures go to the listener. */
@@ -79,8 +79,8 @@ final class FanOut implements PartitionCall.Listener {
         lastSendNanos = startNanos;
         pendingCount = targets.size();
         for (PartitionTarget target : targets) {
-            calls.add(
-                    new PartitionCall(callContext, target, lane.connections().getReplicaSet(target.partition()), this));
+            calls.add(new PartitionCall(
+                    callContext, target, worker.connections().getReplicaSet(target.partition()), this));
         }
         // Grouped by signature, so that each payload is built once, and leaves before the next one is built.
         Map<Signature, List<Runnable>> sendsBySignature = new LinkedHashMap<>();
@@ -122,14 +122,14 @@ final class FanOut implements PartitionCall.Listener {
 
     private void sendFirstAttempts(Collection<List<Runnable>> sendGroups) {
         try {
-            lane.connector().sendConcurrently(() -> sendGroups.forEach(sends -> sends.forEach(Runnable::run)));
+            worker.connector().sendConcurrently(() -> sendGroups.forEach(sends -> sends.forEach(Runnable::run)));
         } finally {
             // Hedges are rare, so they build their payload again.
             payloads.releaseLatestPayload();
         }
         if (!finished) {
             lastSendNanos = getNanoTime();
-            lane.load().recordSends(lastSendNanos - startNanos);
+            worker.load().recordSends(lastSendNanos - startNanos);
             context.metrics().recordStage(Stage.LAST_SEND, lastSendNanos - startNanos);
             scheduleCheck(HedgePolicy.MIN_DELAY_NANOS);
         }
@@ -177,13 +177,13 @@ final class FanOut implements PartitionCall.Listener {
     }
 
     private long getNanoTime() {
-        return lane.scheduler().getNanoTime();
+        return worker.scheduler().getNanoTime();
     }
 
     private void scheduleCheck(long delayNanos) {
         long nowNanos = getNanoTime();
         long checkNanos = nowNanos + Math.min(delayNanos, input.responseDueNanos() - nowNanos);
-        timer = lane.scheduler().schedule(checkNanos - nowNanos, () -> checkProgress(checkNanos));
+        timer = worker.scheduler().schedule(checkNanos - nowNanos, () -> checkProgress(checkNanos));
     }
 
     // Lateness is judged as of the scheduled time, since only the answers that had arrived by then are sure to be read.

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Starts a lane's fan-outs in batches. A batch goes to one set of leaves, in one write each, so it costs as many messages as one
- * request. Only the lane's thread accesses it.
+ * Starts a worker's fan-outs in batches. A batch goes to one set of leaves, in one write each, so it costs as many messages as one
+ * request. Only the worker's thread accesses it.
  */
 final class FanOutBatcher {
     /**

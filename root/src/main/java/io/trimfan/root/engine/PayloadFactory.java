@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * signature's columns return the same payload.
  */
 final class PayloadFactory {
-    private final Lane lane;
+    private final Worker worker;
     private final Map<Signature, PayloadContent> columnContents = new HashMap<>();
     private FeatureSnapshot snapshot;
     private @Nullable Payload latestPayload;
@@ -24,8 +24,8 @@ final class PayloadFactory {
     /** The signature of {@code latestPayload}, if that holds columns. */
     private @Nullable Signature latestSignature;
 
-    PayloadFactory(Lane lane, FeatureSnapshot snapshot) {
-        this.lane = lane;
+    PayloadFactory(Worker worker, FeatureSnapshot snapshot) {
+        this.worker = worker;
         this.snapshot = snapshot;
     }
 
@@ -35,7 +35,7 @@ final class PayloadFactory {
 
     /** Continues with a snapshot of the same revisions, in which more rows have their values. */
     void replaceSnapshot(FeatureSnapshot replacement) {
-        lane.projector().releaseSnapshot(snapshot);
+        worker.projector().releaseSnapshot(snapshot);
         snapshot = replacement;
     }
 
@@ -65,17 +65,17 @@ final class PayloadFactory {
                 projectSnapshot(signature).getUnscored());
     }
 
-    /** Returns null if no row can be reused. The result is valid until the lane projects anything else. */
+    /** Returns null if no row can be reused. The result is valid until the worker projects anything else. */
     @Nullable
     ReusePayload findReusePayload(Signature signature) {
-        return lane.reuseEncoder().preparePayload(projectSnapshot(signature));
+        return worker.reuseEncoder().preparePayload(projectSnapshot(signature));
     }
 
     Payload buildColumns(Signature signature) {
         if (latestPayload == null || !signature.equals(latestSignature)) {
             releaseLatestPayload();
             Projection projection = projectSnapshot(signature);
-            latestPayload = lane.connector().createPayload(projection.getPayloadSize(), projection::writePayload);
+            latestPayload = worker.connector().createPayload(projection.getPayloadSize(), projection::writePayload);
             latestSignature = signature;
         }
         return latestPayload;
@@ -92,8 +92,8 @@ final class PayloadFactory {
     /** Frees everything, once the fan-out has sent its last frame. */
     void releasePayloads() {
         releaseLatestPayload();
-        lane.reuseEncoder().releaseSnapshot();
-        lane.projector().releaseSnapshot(snapshot);
+        worker.reuseEncoder().releaseSnapshot();
+        worker.projector().releaseSnapshot(snapshot);
     }
 
     void releaseLatestPayload() {
@@ -105,6 +105,6 @@ final class PayloadFactory {
     }
 
     private Projection projectSnapshot(Signature signature) {
-        return lane.projector().project(snapshot, signature);
+        return worker.projector().project(snapshot, signature);
     }
 }

@@ -20,7 +20,7 @@ import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.metrics.RootMetrics;
 import io.trimfan.root.replica.ClusterView;
 import io.trimfan.root.replica.ConnectionPool;
-import io.trimfan.root.replica.LaneContext;
+import io.trimfan.root.replica.WorkerContext;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.RootStatus;
 import io.trimfan.root.scoring.RootStatus.PartitionStatus;
@@ -49,11 +49,11 @@ public final class ScoringEngine implements ScoringService {
 
     private final EngineContext context;
     private final BooleanSupplier registryConnected;
-    private final List<Lane> lanes = new ArrayList<>();
+    private final List<Worker> workers = new ArrayList<>();
 
     public ScoringEngine(
             EngineSettings settings,
-            List<LaneRuntime> runtimes,
+            List<WorkerRuntime> runtimes,
             RowSource store,
             BooleanSupplier registryConnected,
             MeterRegistry meterRegistry) {
@@ -76,9 +76,9 @@ public final class ScoringEngine implements ScoringService {
         meterRegistry.gauge(
                 "trimfan.root.link.backlog.bytes", context.admission().getLinkBacklog(), LinkBacklog::getBacklogBytes);
         SplittableRandom seeds = new SplittableRandom(settings.seed());
-        for (LaneRuntime runtime : runtimes) {
+        for (WorkerRuntime runtime : runtimes) {
             RandomGenerator random = seeds.split();
-            LaneContext laneContext = new LaneContext(
+            WorkerContext workerContext = new WorkerContext(
                     runtime.scheduler(),
                     runtime.connector(),
                     random,
@@ -88,8 +88,8 @@ public final class ScoringEngine implements ScoringService {
                     settings.credentials(),
                     settings.rootId(),
                     runtimes.size());
-            ConnectionPool connections = new ConnectionPool(laneContext, settings.getRootOrdinal());
-            lanes.add(new Lane(
+            ConnectionPool connections = new ConnectionPool(workerContext, settings.getRootOrdinal());
+            workers.add(new Worker(
                     runtime.scheduler(),
                     runtime.connector(),
                     connections,
@@ -98,7 +98,7 @@ public final class ScoringEngine implements ScoringService {
                     random,
                     new FanOutBatcher(runtime.scheduler(), runtime.connector(), random, FanOutBatcher.INTERVAL_NANOS),
                     new StepQueue(runtime.scheduler()),
-                    new LaneLoad(clock.getAsLong())));
+                    new WorkerLoad(clock.getAsLong())));
             connections.start();
         }
     }
@@ -123,39 +123,39 @@ public final class ScoringEngine implements ScoringService {
     @Override
     public CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit) {
         RequestPermit requestPermit = (RequestPermit) permit;
-        Lane lane = assignLane(requestPermit.hasLargeRows(query, getCatalog()) ? listLastLanes() : lanes);
-        ScoringRequest request = new ScoringRequest(context, lane, query, requestPermit);
+        Worker worker = assignWorker(requestPermit.hasLargeRows(query, getCatalog()) ? listLastWorkers() : workers);
+        ScoringRequest request = new ScoringRequest(context, worker, query, requestPermit);
         request.submit();
         return request.getResult().whenComplete((_, failure) -> {
             if (failure instanceof TrimfanException error && error.getCode() == Code.RESOURCE_EXHAUSTED) {
                 context.metrics().recordRefusal();
             }
-            lane.load().removeRequest();
+            worker.load().removeRequest();
         });
     }
 
-    /** Returns the lanes that fill last. A large request occupies its lane and the lane's connections for a long time. */
-    private List<Lane> listLastLanes() {
-        return lanes.subList(lanes.size() / 2, lanes.size());
+    /** Returns the workers that fill last. A large request occupies its worker and the worker's connections for a long time. */
+    private List<Worker> listLastWorkers() {
+        return workers.subList(workers.size() / 2, workers.size());
     }
 
-    private static Lane assignLane(List<Lane> lanes) {
-        long nowNanos = lanes.getFirst().scheduler().getNanoTime();
-        // A lost packet stalls one lane's connection to a leaf, and not those of the others.
+    private static Worker assignWorker(List<Worker> workers) {
+        long nowNanos = workers.getFirst().scheduler().getNanoTime();
+        // A lost packet stalls one worker's connection to a leaf, and not those of the others.
         int minStalledCount = Integer.MAX_VALUE;
-        for (Lane lane : lanes) {
-            minStalledCount = Math.min(minStalledCount, lane.connections().getStalledPartitionCount());
+        for (Worker worker : workers) {
+            minStalledCount = Math.min(minStalledCount, worker.connections().getStalledPartitionCount());
         }
-        for (Lane lane : lanes) {
-            if (lane.connections().getStalledPartitionCount() <= minStalledCount
-                    && lane.load().tryAddRequest(nowNanos)) {
-                return lane;
+        for (Worker worker : workers) {
+            if (worker.connections().getStalledPartitionCount() <= minStalledCount
+                    && worker.load().tryAddRequest(nowNanos)) {
+                return worker;
             }
         }
-        Lane lane = Collections.min(
-                lanes, Comparator.comparingInt(each -> each.load().getRequestCount()));
-        lane.load().addRequest(nowNanos);
-        return lane;
+        Worker worker = Collections.min(
+                workers, Comparator.comparingInt(each -> each.load().getRequestCount()));
+        worker.load().addRequest(nowNanos);
+        return worker;
     }
 
     @Override
@@ -180,7 +180,7 @@ public final class ScoringEngine implements ScoringService {
 
     @Override
     public boolean isReady() {
-        return lanes.stream().allMatch(lane -> lane.connections().isConnected());
+        return workers.stream().allMatch(worker -> worker.connections().isConnected());
     }
 
     @Override
@@ -207,11 +207,11 @@ public final class ScoringEngine implements ScoringService {
                 context.metrics().getVersionStatuses());
     }
 
-    /** Merges each replica's statuses on all lanes. */
+    /** Merges each replica's statuses on all workers. */
     private List<ReplicaStatus> getReplicaStatuses(String partition) {
         Map<String, ReplicaStatus> statusByLeaf = new TreeMap<>();
-        for (Lane lane : lanes) {
-            for (ReplicaStatus status : lane.connections().getReplicaStatuses(partition)) {
+        for (Worker worker : workers) {
+            for (ReplicaStatus status : worker.connections().getReplicaStatuses(partition)) {
                 statusByLeaf.merge(
                         status.leafId(), status, BinaryOperator.minBy(Comparator.comparing(ReplicaStatus::health)));
             }

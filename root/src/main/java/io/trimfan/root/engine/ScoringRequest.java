@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One request on its lane: fetches a snapshot, fans it out, and answers before the deadline with whatever it has. */
+/** One request on its worker: fetches a snapshot, fans it out, and answers before the deadline with whatever it has. */
 final class ScoringRequest implements FanOut.Listener {
     /** The share of the timeout that is kept for encoding the response and for the network. */
     private static final int MARGIN_DIVISOR = 8;
@@ -28,7 +28,7 @@ final class ScoringRequest implements FanOut.Listener {
     private static final int MAX_RESTART_COUNT = 3;
 
     private final EngineContext context;
-    private final Lane lane;
+    private final Worker worker;
     private final ScoreQuery query;
     private final RequestPermit permit;
     private final long timeoutNanos;
@@ -42,9 +42,9 @@ final class ScoringRequest implements FanOut.Listener {
     private @Nullable String fetchError;
     private int restartCount;
 
-    ScoringRequest(EngineContext context, Lane lane, ScoreQuery query, RequestPermit permit) {
+    ScoringRequest(EngineContext context, Worker worker, ScoreQuery query, RequestPermit permit) {
         this.context = context;
-        this.lane = lane;
+        this.worker = worker;
         this.query = query;
         this.permit = permit;
         timeoutNanos = query.timeout().toNanos();
@@ -56,22 +56,22 @@ final class ScoringRequest implements FanOut.Listener {
         return result;
     }
 
-    /** Takes the permit's share on the caller's thread, so that it covers the wait for the lane. */
+    /** Takes the permit's share on the caller's thread, so that it covers the wait for the worker. */
     void submit() {
         runStep(() -> {
             targets = PartitionTarget.resolveTargets(query, context.view().getTopology());
             permit.start(query, targets.size(), context.view().getCatalog());
             long submitNanos = getNanoTime();
-            lane.scheduler()
+            worker.scheduler()
                     .execute(() ->
-                            lane.steps().addFirstStep(responseDueNanos, () -> runStep(() -> start(submitNanos))));
+                            worker.steps().addFirstStep(responseDueNanos, () -> runStep(() -> start(submitNanos))));
         });
     }
 
     private void start(long submitNanos) {
         context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
-        permit.recordLaneWait(getNanoTime() - submitNanos);
-        requestId = lane.random().nextLong();
+        permit.recordWorkerWait(getNanoTime() - submitNanos);
+        requestId = worker.random().nextLong();
         targets = PartitionTarget.addCanaries(
                 targets,
                 context.view().getCanaries().assignRequest(query.userId(), requestId),
@@ -98,14 +98,14 @@ final class ScoringRequest implements FanOut.Listener {
         var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
         long maxWaitNanos = (responseDueNanos - startNanos) * 2 / 3;
-        lane.runWhenDone(
+        worker.runWhenDone(
                 fetch,
                 maxWaitNanos,
                 responseDueNanos,
                 () -> runStep(() -> {
                     long elapsedNanos = getNanoTime() - startNanos;
                     context.metrics().recordStage(Stage.FETCH, elapsedNanos);
-                    permit.recordLaneWait(elapsedNanos - maxWaitNanos);
+                    permit.recordWorkerWait(elapsedNanos - maxWaitNanos);
                     FetchedRows userRows = user.collectRows();
                     FetchedRows candidateRows = candidates.collectRows();
                     if (!userRows.failedIndexes().isEmpty()) {
@@ -118,7 +118,7 @@ final class ScoringRequest implements FanOut.Listener {
                         permit.acquireLink();
                     }
                     if (permit.hasLargeRows(query, context.view().getCatalog())) {
-                        lane.load().markBusy(responseDueNanos);
+                        worker.load().markBusy(responseDueNanos);
                     }
                     startFanOut(userRows, candidateRows, groups);
                 }));
@@ -127,10 +127,10 @@ final class ScoringRequest implements FanOut.Listener {
     private void startFanOut(FetchedRows user, FetchedRows candidates, RequiredGroups groups) {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
-        lane.batcher().addMember(replicaSeed -> {
+        worker.batcher().addMember(replicaSeed -> {
             input = new FanOutInput(
                     requestId, groups, fetchNanos, timeoutNanos, responseDueNanos, replicaSeed, routedPartitions);
-            return new FanOut(context, lane, input, snapshot, this).planSends(targets);
+            return new FanOut(context, worker, input, snapshot, this).planSends(targets);
         });
     }
 
@@ -141,8 +141,8 @@ final class ScoringRequest implements FanOut.Listener {
             return false;
         }
         restartCount++;
-        lane.scheduler()
-                .execute(() -> lane.steps().addContinuation(responseDueNanos, () -> runStep(this::fetchSnapshot)));
+        worker.scheduler()
+                .execute(() -> worker.steps().addContinuation(responseDueNanos, () -> runStep(this::fetchSnapshot)));
         return true;
     }
 
@@ -156,10 +156,10 @@ final class ScoringRequest implements FanOut.Listener {
         if (targets.stream().anyMatch(PartitionTarget::needsShadow)) {
             ShadowRequest shadow = new ShadowRequest(
                     context,
-                    lane,
+                    worker,
                     targets.stream().filter(PartitionTarget::needsShadow).toList());
             // A separate task, so that the response is written first.
-            lane.scheduler().schedule(0, () -> shadow.start(requireNonNull(input), scoreResult, latencyNanos));
+            worker.scheduler().schedule(0, () -> shadow.start(requireNonNull(input), scoreResult, latencyNanos));
         }
     }
 
@@ -178,6 +178,6 @@ final class ScoringRequest implements FanOut.Listener {
     }
 
     private long getNanoTime() {
-        return lane.scheduler().getNanoTime();
+        return worker.scheduler().getNanoTime();
     }
 }

@@ -16,36 +16,36 @@ final class ShadowRequest implements FanOut.Listener {
     private static final Logger logger = LoggerFactory.getLogger(ShadowRequest.class);
 
     private final EngineContext context;
-    private final Lane lane;
+    private final Worker worker;
     private final List<PartitionTarget> targets;
 
     /** Each of {@code targets} must need a shadow. */
-    ShadowRequest(EngineContext context, Lane lane, List<PartitionTarget> targets) {
+    ShadowRequest(EngineContext context, Worker worker, List<PartitionTarget> targets) {
         this.context = context;
-        this.lane = lane;
+        this.worker = worker;
         this.targets = targets;
     }
 
     /** {@code answered} is the input of the fan-out that gave {@code result}, {@code latencyNanos} after the request's admission. */
     void start(FanOutInput answered, ScoreResult result, long latencyNanos) {
-        long nowNanos = lane.scheduler().getNanoTime();
+        long nowNanos = worker.scheduler().getNanoTime();
         // A slow response shows the load that other roots put on the leaves and the store.
         if (2 * latencyNanos > answered.timeoutNanos()
                 || context.admission().isOverloaded()
-                || !lane.load().tryAddRequest(nowNanos)) {
+                || !worker.load().tryAddRequest(nowNanos)) {
             targets.forEach(target -> requireNonNull(target.canary()).recordSkippedCall());
             return;
         }
         targets.forEach(target -> requireNonNull(target.canary()).startShadow());
         FanOutInput input = new FanOutInput(
-                lane.random().nextLong(),
+                worker.random().nextLong(),
                 answered.groups(),
                 nowNanos,
                 answered.timeoutNanos(),
                 nowNanos + answered.timeoutNanos(),
                 answered.replicaSeed(),
                 new HashSet<>());
-        new FanOut(context, lane, input, result.snapshot(), this)
+        new FanOut(context, worker, input, result.snapshot(), this)
                 .planSends(targets)
                 .run();
     }
@@ -57,12 +57,12 @@ final class ShadowRequest implements FanOut.Listener {
 
     @Override
     public void onResult(ScoreResult result) {
-        lane.load().removeRequest();
+        worker.load().removeRequest();
     }
 
     @Override
     public void onError(RuntimeException error) {
-        lane.load().removeRequest();
+        worker.load().removeRequest();
         logger.warn("A shadow request failed: {}", error.toString());
     }
 }

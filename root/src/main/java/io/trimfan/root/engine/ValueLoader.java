@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  */
 final class ValueLoader {
     private final RowCache rowCache;
-    private final Lane lane;
+    private final Worker worker;
     private final FanOutInput input;
     private final PayloadFactory payloads;
     private final BitSet requestedCandidates = new BitSet(0);
@@ -28,9 +28,13 @@ final class ValueLoader {
 
     /** {@code stepRunner} runs each asynchronous step, unless the fan-out has ended. */
     ValueLoader(
-            RowCache rowCache, Lane lane, FanOutInput input, PayloadFactory payloads, Consumer<Runnable> stepRunner) {
+            RowCache rowCache,
+            Worker worker,
+            FanOutInput input,
+            PayloadFactory payloads,
+            Consumer<Runnable> stepRunner) {
         this.rowCache = rowCache;
-        this.lane = lane;
+        this.worker = worker;
         this.input = input;
         this.payloads = payloads;
         this.stepRunner = stepRunner;
@@ -38,7 +42,7 @@ final class ValueLoader {
 
     void loadValues(BitSet candidates, Consumer<LoadOutcome> callback) {
         if (callbacks.isEmpty()) {
-            lane.scheduler().execute(() -> stepRunner.accept(this::startFetch));
+            worker.scheduler().execute(() -> stepRunner.accept(this::startFetch));
         }
         requestedCandidates.or(candidates);
         callbacks.add(callback);
@@ -52,12 +56,12 @@ final class ValueLoader {
         long[] candidateIds = payloads.getSnapshot().candidates().ids();
         long[] ids =
                 Arrays.stream(indexes).mapToLong(index -> candidateIds[index]).toArray();
-        long nowNanos = lane.scheduler().getNanoTime();
+        long nowNanos = worker.scheduler().getNanoTime();
         RowLookup lookup = rowCache.lookUpRows(Scope.CANDIDATE, ids, input.groups(), ValueDemand.ALWAYS, nowNanos);
         // Half of the time is left for starting again with a new snapshot, and more if that alone would not allow it.
         long remainingNanos = input.responseDueNanos() - nowNanos;
         long spareNanos = remainingNanos - input.timeoutNanos() / FanOutInput.RESTART_DIVISOR;
-        lane.runWhenDone(
+        worker.runWhenDone(
                 lookup.getCompletion(),
                 spareNanos > 0 ? Math.min(remainingNanos / 2, spareNanos * 3 / 4) : remainingNanos / 2,
                 input.responseDueNanos(),

@@ -2,7 +2,7 @@ package io.trimfan.root.metrics;
 
 /** A timed interval of a request. */
 public enum Stage {
-    /** From admission until a lane starts the request: receiving, decoding and queueing. */
+    /** From admission until a worker starts the request: receiving, decoding and queueing. */
     QUEUE,
     /** From there until the snapshot is complete. */
     FETCH,

@@ -5,7 +5,7 @@ import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.transport.Message.ScoreReply;
 import java.util.BitSet;
 
-/** Receives the outcome of one frame. Unless it is abandoned, exactly one method is called, on the lane's thread. */
+/** Receives the outcome of one frame. Unless it is abandoned, exactly one method is called, on the worker's thread. */
 public interface AttemptListener {
     /** Receives a reply that matches the request's ID, signature and row count. */
     void onReply(ScoreReply reply, Signature modelSignature);

@@ -125,9 +125,9 @@ public final class ClusterView {
         return records.getDeployments();
     }
 
-    /** Returns the budget that all lanes share for one leaf. */
-    ByteBudget getByteBudget(String leafId, int laneCount) {
-        return byteBudgets.computeIfAbsent(leafId, _ -> new ByteBudget(laneCount));
+    /** Returns the budget that all workers share for one leaf. */
+    ByteBudget getByteBudget(String leafId, int workerCount) {
+        return byteBudgets.computeIfAbsent(leafId, _ -> new ByteBudget(workerCount));
     }
 
     HedgePolicy getHedgePolicy(String partition) {

@@ -11,14 +11,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** All leaf connections of one lane. Only the lane's thread accesses it, except where noted. */
+/** All leaf connections of one worker. Only the worker's thread accesses it, except where noted. */
 public final class ConnectionPool {
     private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
     /** Leaves a third of the root's mirrors for rollouts and replacements. */
     private static final int TARGET_LEAF_COUNT = 128;
 
-    private final LaneContext context;
+    private final WorkerContext context;
     private final int rootOrdinal;
     private final Map<String, ReplicaSet> replicaSets = new LinkedHashMap<>();
     private volatile List<Replica> replicas = List.of();
@@ -27,7 +27,7 @@ public final class ConnectionPool {
     private boolean registryRead;
 
     /** Roots with consecutive values of {@code rootOrdinal} load the replicas evenly. */
-    public ConnectionPool(LaneContext context, int rootOrdinal) {
+    public ConnectionPool(WorkerContext context, int rootOrdinal) {
         this.context = context;
         this.rootOrdinal = rootOrdinal;
     }
@@ -61,11 +61,11 @@ public final class ConnectionPool {
     }
 
     /** With few partitions a root has connections to spare, and can send more than three replicas could score. */
-    static int computeSubsetSize(int partitionCount, int laneCount) {
+    static int computeSubsetSize(int partitionCount, int workerCount) {
         return Math.clamp(
                 TARGET_LEAF_COUNT / Math.max(1, partitionCount),
                 ReplicaSet.MIN_SUBSET_SIZE,
-                ReplicaSet.MIN_SUBSET_SIZE * laneCount);
+                ReplicaSet.MIN_SUBSET_SIZE * workerCount);
     }
 
     private void applyView() {
@@ -74,7 +74,7 @@ public final class ConnectionPool {
                 .collect(Collectors.groupingBy(LeafEndpoint::partition, Collectors.toSet()));
         replicaSets.keySet().forEach(partition -> endpoints.putIfAbsent(partition, Set.of()));
         int subsetSize =
-                computeSubsetSize(context.view().getTopology().partitions().size(), context.laneCount());
+                computeSubsetSize(context.view().getTopology().partitions().size(), context.workerCount());
         endpoints.forEach((partition, members) -> getReplicaSet(partition).updateEndpoints(members, subsetSize));
         maintainConnections();
         for (Replica replica : replicas) {

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The root's end of one connection, from the attempt to open it until it closes. It tracks what the leaf runs, and passes each
- * validated answer to the frame's listener. Only its lane's thread accesses it.
+ * validated answer to the frame's listener. Only its worker's thread accesses it.
  */
 public final class LeafConnection implements LinkListener {
     /** A suspected leaf gets no traffic anyway, so closing can wait until a pause is implausible. */
@@ -47,7 +47,7 @@ public final class LeafConnection implements LinkListener {
     static final long HEARTBEAT_INTERVAL_NANOS = SECONDS.toNanos(3);
     static final long SLOW_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-    private final LaneContext context;
+    private final WorkerContext context;
     private final LeafIdentity identity;
     private final ByteBudget byteBudget;
     private final Consumer<@Nullable Throwable> closeListener;
@@ -70,11 +70,11 @@ public final class LeafConnection implements LinkListener {
     private boolean pausing;
     private boolean closed;
 
-    LeafConnection(LaneContext context, LeafIdentity identity, Consumer<@Nullable Throwable> closeListener) {
+    LeafConnection(WorkerContext context, LeafIdentity identity, Consumer<@Nullable Throwable> closeListener) {
         this.context = context;
         this.identity = identity;
         this.closeListener = closeListener;
-        byteBudget = context.view().getByteBudget(identity.leafId(), context.laneCount());
+        byteBudget = context.view().getByteBudget(identity.leafId(), context.workerCount());
         handshake = new Handshake(identity);
         queue = context.admission().getPartitionQueue(identity.partition());
         unansweredBytes = new UnansweredBytes(context.admission().getLinkBacklog());
@@ -233,7 +233,7 @@ public final class LeafConnection implements LinkListener {
             case Announcement newAnnouncement -> {
                 if (announcement == null
                         && handshake.getProtocolVersion() >= Message.ACKNOWLEDGEMENT_PROTOCOL_VERSION) {
-                    requireNonNull(link).send(new Message.Acknowledgement(context.rootId(), context.laneCount()));
+                    requireNonNull(link).send(new Message.Acknowledgement(context.rootId(), context.workerCount()));
                 }
                 replaceAnnouncement(newAnnouncement);
             }

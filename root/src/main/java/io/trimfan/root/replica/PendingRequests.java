@@ -12,7 +12,7 @@ import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The frames of one connection that await an answer, which a leaf gives in order. Only the lane's thread accesses it. */
+/** The frames of one connection that await an answer, which a leaf gives in order. Only the worker's thread accesses it. */
 final class PendingRequests {
     private static final int MAX_COUNT = 1024;
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One leaf as a lane sees it: keeps a connection open while the leaf is in the root's subset. */
+/** One leaf as a worker sees it: keeps a connection open while the leaf is in the root's subset. */
 final class Replica {
     private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(20);
     /** Short enough that a restarted leaf gets traffic within a second of its readiness. */
@@ -29,7 +29,7 @@ final class Replica {
 
     private static final Logger logger = LoggerFactory.getLogger(Replica.class);
 
-    private final LaneContext context;
+    private final WorkerContext context;
     private final LeafEndpoint endpoint;
     private @Nullable LeafConnection connection;
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
@@ -41,7 +41,7 @@ final class Replica {
     private @Nullable String loggedError;
     private volatile ReplicaStatus status;
 
-    Replica(LaneContext context, LeafEndpoint endpoint) {
+    Replica(WorkerContext context, LeafEndpoint endpoint) {
         this.context = context;
         this.endpoint = endpoint;
         closeNanos = context.scheduler().getNanoTime();
@@ -122,7 +122,7 @@ final class Replica {
     }
 
     private void handleClose(@Nullable Throwable cause) {
-        // Unreachable leaves show in the status and the metrics. Every lane logging each retry would bury the rest.
+        // Unreachable leaves show in the status and the metrics. Every worker logging each retry would bury the rest.
         if (cause != null
                 && !(cause instanceof SocketException)
                 && !cause.toString().equals(loggedError)) {

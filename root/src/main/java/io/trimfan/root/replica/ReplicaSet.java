@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicas of one partition as a lane sees them. All lanes of a root connect to the same subset: the first few usable
+ * The replicas of one partition as a worker sees them. All workers of a root connect to the same subset: the first few usable
  * replicas in a ring that each root enters at its own offset, with the slow ones last. That bounds a root's connections and
  * mirrors at any replica count, and loads the replicas evenly. See journal/replica-subsets.md.
  */
@@ -31,7 +31,7 @@ public final class ReplicaSet {
     /** Latencies below this count as equal, so that a canary's share of traffic is its share of the leaves. */
     private static final long LATENCY_FLOOR_NANOS = MILLISECONDS.toNanos(10);
 
-    private final LaneContext context;
+    private final WorkerContext context;
     private final HedgePolicy hedgePolicy;
     private final SlowReplicas slowReplicas;
     private final int rootOrdinal;
@@ -40,7 +40,7 @@ public final class ReplicaSet {
     private Set<LeafEndpoint> registeredEndpoints = Set.of();
     private int subsetSize = MIN_SUBSET_SIZE;
 
-    ReplicaSet(LaneContext context, String partition, int rootOrdinal) {
+    ReplicaSet(WorkerContext context, String partition, int rootOrdinal) {
         partitionHash = partition.hashCode();
         hedgePolicy = context.view().getHedgePolicy(partition);
         slowReplicas = context.view().getSlowReplicas(partition);
@@ -89,7 +89,7 @@ public final class ReplicaSet {
                         connection != null && connection.getAnnouncement() != null && !connection.hasCapacity());
     }
 
-    /** Whether a connection is silent, and no other is quick. Another lane's connection to the same leaf may still work. */
+    /** Whether a connection is silent, and no other is quick. Another worker's connection to the same leaf may still work. */
     boolean isStalled(long nowNanos) {
         return findMinLatencyNanos(nowNanos) > LATENCY_FLOOR_NANOS
                 && replicas.stream().anyMatch(replica -> replica.getHealth() == Health.EJECTED);

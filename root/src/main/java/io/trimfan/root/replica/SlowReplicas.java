@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The replicas of one partition that a root has taken out of its subset for being slow. All lanes share it, so that they use the
+ * The replicas of one partition that a root has taken out of its subset for being slow. All workers share it, so that they use the
  * same replicas. Thread-safe.
  */
 final class SlowReplicas {

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.trimfan.root.admission.LinkBacklog;
 
-/** One connection's share of the root's {@link LinkBacklog}. Only the lane's thread accesses it. */
+/** One connection's share of the root's {@link LinkBacklog}. Only the worker's thread accesses it. */
 final class UnansweredBytes {
     /** The frames of a leaf that is silent for longer are not waiting for the root's link. */
     static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(100);

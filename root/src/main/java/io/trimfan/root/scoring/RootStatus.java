@@ -57,9 +57,9 @@ public record RootStatus(
         }
     }
 
-    /** The state of a root's connection to a leaf. If lanes differ, the first of their states in this order applies. */
+    /** The state of a root's connection to a leaf. If workers differ, the first of their states in this order applies. */
     public enum Health {
-        /** Has owed an answer for over a second. Idle lanes notice that seconds after a busy one, so it comes first. */
+        /** Has owed an answer for over a second. Idle workers notice that seconds after a busy one, so it comes first. */
         UNRESPONSIVE,
         SERVING,
         /** Slow or silent: used only when no other replica is, until it answers a probe quickly. */

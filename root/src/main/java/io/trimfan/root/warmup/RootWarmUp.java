@@ -14,9 +14,9 @@ import io.trimfan.node.Metrics;
 import io.trimfan.node.WarmUpRunner;
 import io.trimfan.root.api.ApiWarmUp;
 import io.trimfan.root.engine.EngineSettings;
-import io.trimfan.root.engine.LaneRuntime;
 import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
+import io.trimfan.root.engine.WorkerRuntime;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
@@ -84,8 +84,8 @@ public final class RootWarmUp {
         WarmUpData data = new WarmUpData();
         try (WarmUpRunner runner = WarmUpRunner.start("the request path", MAX_CPU_TIME, TIMEOUT);
                 EventLoops eventLoops = new EventLoops(NAME, 2)) {
-            List<LaneRuntime> runtimes = eventLoops.getSchedulers().stream()
-                    .map(scheduler -> new LaneRuntime(
+            List<WorkerRuntime> runtimes = eventLoops.getSchedulers().stream()
+                    .map(scheduler -> new WorkerRuntime(
                             scheduler,
                             ZeroCopyConnector.wrapIfSupported(
                                     new NettyConnector(scheduler, null, CongestionControl.SYSTEM), senders)))

@@ -59,7 +59,7 @@ class RowMemoryTest {
         smallRowSize.recordRequest(100);
         memory.reserveRows(rowSize, memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1), USER, createRows(2000), 1);
 
-        assertThat(memory.estimateRowBytes(rowSize, LIST_CATALOG, 2000)).isGreaterThan(RowMemory.LANE_BUFFER_BYTES);
+        assertThat(memory.estimateRowBytes(rowSize, LIST_CATALOG, 2000)).isGreaterThan(RowMemory.WORKER_BUFFER_BYTES);
         assertThat(memory.reserveEstimate(smallRowSize, LIST_CATALOG, 2000, 1).getByteCount())
                 .isEqualTo(2000 * (100 + Float.BYTES));
         assertRefused(

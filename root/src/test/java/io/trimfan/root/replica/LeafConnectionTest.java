@@ -1,6 +1,6 @@
 package io.trimfan.root.replica;
 
-import static io.trimfan.root.replica.LaneFixture.SIGNATURE;
+import static io.trimfan.root.replica.WorkerFixture.SIGNATURE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,10 +23,10 @@ class LeafConnectionTest {
     private static final String ADDRESS = "p0-0";
     private static final long REQUEST_ID = 7;
 
-    private final LaneFixture lane = new LaneFixture();
+    private final WorkerFixture worker = new WorkerFixture();
     private final RecordingListener listener = new RecordingListener();
     private final LeafConnection connection =
-            new LeafConnection(lane.context, new LeafIdentity("", "p0", ADDRESS), _ -> {});
+            new LeafConnection(worker.context, new LeafIdentity("", "p0", ADDRESS), _ -> {});
 
     @ParameterizedTest
     @CsvSource({"1, false", "2, true"})
@@ -64,7 +64,7 @@ class LeafConnectionTest {
         sendRequest(protocolVersion);
         connection.onMessage(new Message.Announcement(2, "click", "v2", SIGNATURE), 0);
 
-        assertThat(lane.links.get(ADDRESS).getMessages())
+        assertThat(worker.links.get(ADDRESS).getMessages())
                 .filteredOn(new Message.Acknowledgement("r0", 1)::equals)
                 .hasSize(expectedCount);
     }
@@ -78,7 +78,7 @@ class LeafConnectionTest {
         connection.checkLiveness(false, LeafConnection.SILENCE_TIMEOUT_NANOS + 1);
 
         assertThat(listener.outcomes).containsExactly(Reason.UNAVAILABLE);
-        assertThat(lane.links.get(ADDRESS).isClosed()).isTrue();
+        assertThat(worker.links.get(ADDRESS).isClosed()).isTrue();
     }
 
     @ParameterizedTest
@@ -86,18 +86,18 @@ class LeafConnectionTest {
     void idleConnectionGetsHeartbeat(boolean slow, long intervalMillis) {
         sendRequest(2);
         connection.onMessage(createReply(REQUEST_ID, SIGNATURE.getId(), 1), 0);
-        long dueNanos = lane.scheduler.getNanoTime() + MILLISECONDS.toNanos(intervalMillis) + 1;
+        long dueNanos = worker.scheduler.getNanoTime() + MILLISECONDS.toNanos(intervalMillis) + 1;
         connection.checkLiveness(slow, dueNanos - 1);
         connection.checkLiveness(slow, dueNanos);
 
-        assertThat(lane.links.get(ADDRESS).getLatest(Message.Ping.class).sentNanos())
+        assertThat(worker.links.get(ADDRESS).getLatest(Message.Ping.class).sentNanos())
                 .isEqualTo(dueNanos);
     }
 
     private void sendRequest(int protocolVersion) {
-        lane.connections.put(ADDRESS, connection);
-        lane.acceptConnection(ADDRESS, protocolVersion);
-        var _ = connection.sendRequest(LaneFixture.createRequest(REQUEST_ID), SIGNATURE, null, listener);
+        worker.connections.put(ADDRESS, connection);
+        worker.acceptConnection(ADDRESS, protocolVersion);
+        var _ = connection.sendRequest(WorkerFixture.createRequest(REQUEST_ID), SIGNATURE, null, listener);
     }
 
     private static ScoreReply createReply(long requestId, SignatureId signatureId, int scoreCount) {

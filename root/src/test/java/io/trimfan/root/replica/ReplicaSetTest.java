@@ -28,47 +28,47 @@ class ReplicaSetTest {
             .collect(toSet());
     private static final long STEP_NANOS = MILLISECONDS.toNanos(50);
 
-    private final LaneFixture lane = new LaneFixture();
-    private final ReplicaSet replicas = new ReplicaSet(lane.context, "p0", ROOT_ORDINAL);
+    private final WorkerFixture worker = new WorkerFixture();
+    private final ReplicaSet replicas = new ReplicaSet(worker.context, "p0", ROOT_ORDINAL);
     private long nowNanos;
 
     @BeforeEach
     void connectSubset() {
         replicas.updateEndpoints(ENDPOINTS, ReplicaSet.MIN_SUBSET_SIZE);
         replicas.maintainConnections(0);
-        lane.connections.keySet().forEach(address -> lane.acceptConnection(address, Message.MAX_PROTOCOL_VERSION));
+        worker.connections.keySet().forEach(address -> worker.acceptConnection(address, Message.MAX_PROTOCOL_VERSION));
     }
 
     @Test
     void subsetStartsAtRingOffsetAndSharesRequestsEvenly() {
-        assertThat(lane.connections).containsOnlyKeys("d", "e", "a");
+        assertThat(worker.connections).containsOnlyKeys("d", "e", "a");
         assertThat(countSelections().values()).hasSize(3).allMatch(count -> count > 280 && count < 390);
     }
 
     @Test
     void failedReplicaIsReplacedByNextInRing() {
-        lane.connections.get("e").onClose(new ConnectException());
+        worker.connections.get("e").onClose(new ConnectException());
         replicas.maintainConnections(0);
         assertThat(countSelections()).containsOnlyKeys("d", "a");
 
-        lane.acceptConnection("b", Message.MAX_PROTOCOL_VERSION);
+        worker.acceptConnection("b", Message.MAX_PROTOCOL_VERSION);
 
         assertThat(countSelections()).containsOnlyKeys("d", "a", "b");
     }
 
     @Test
     void ejectedReplicaIsSelectedOnlyIfNoOtherMatches() {
-        lane.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(50));
+        worker.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(50));
 
         assertThat(countSelections()).containsOnlyKeys("e", "a");
         assertThat(replicas.selectConnection(
                         connection -> connection.getLeafId().equals("d"), 1, 0))
-                .isSameAs(lane.connections.get("d"));
+                .isSameAs(worker.connections.get("d"));
     }
 
     @Test
     void pausingReplicaIsSelectedOnlyIfNoOtherMatches() {
-        LeafConnection pausing = lane.connections.get("d");
+        LeafConnection pausing = worker.connections.get("d");
 
         pausing.onMessage(new Message.PauseNotice(true), 0);
         assertThat(countSelections()).containsOnlyKeys("e", "a");
@@ -80,10 +80,10 @@ class ReplicaSetTest {
 
     @Test
     void busyAndWithdrawnReplicasAreAvoided() {
-        var _ = lane.connections
+        var _ = worker.connections
                 .get("d")
-                .sendRequest(LaneFixture.createRequest(1), LaneFixture.SIGNATURE, null, new RecordingListener());
-        lane.connections.get("e").onMessage(new Message.Withdrawal(), 0);
+                .sendRequest(WorkerFixture.createRequest(1), WorkerFixture.SIGNATURE, null, new RecordingListener());
+        worker.connections.get("e").onMessage(new Message.Withdrawal(), 0);
 
         assertThat(countSelections()).containsOnlyKeys("a");
     }
@@ -91,7 +91,7 @@ class ReplicaSetTest {
     @Test
     void fullSendQueuesAreReportedAsCongestion() {
         assertThat(replicas.isCongested()).isFalse();
-        lane.links.values().forEach(link -> link.setWritable(false));
+        worker.links.values().forEach(link -> link.setWritable(false));
 
         assertThat(replicas.selectConnection(_ -> true, 1, 0)).isNull();
         assertThat(replicas.isCongested()).isTrue();
@@ -100,7 +100,7 @@ class ReplicaSetTest {
     @Test
     void deregisteredReplicaIsKeptUntilItsConnectionCloses() {
         replicas.updateEndpoints(Set.of(), ReplicaSet.MIN_SUBSET_SIZE);
-        lane.connections.get("e").onClose(null);
+        worker.connections.get("e").onClose(null);
         replicas.maintainConnections(0);
 
         assertThat(replicas.getReplicas())
@@ -116,25 +116,25 @@ class ReplicaSetTest {
         assertThat(listMembers(replicas)).containsExactly("d", "e", "a");
 
         recordLatencies(Replica.MAX_SLOW_NANOS, Set.of("e"));
-        lane.acceptConnection("b", Message.MAX_PROTOCOL_VERSION);
+        worker.acceptConnection("b", Message.MAX_PROTOCOL_VERSION);
 
         assertThat(listMembers(replicas)).containsExactly("d", "a", "b");
         assertThat(countSelections()).containsOnlyKeys("d", "a", "b");
     }
 
     @Test
-    void otherLanesUseTheReplacementUntilTheExclusionExpires() {
+    void otherWorkersUseTheReplacementUntilTheExclusionExpires() {
         recordLatencies(2 * Replica.MAX_SLOW_NANOS, Set.of("e"));
-        ReplicaSet otherLane = new ReplicaSet(lane.context, "p0", ROOT_ORDINAL);
-        otherLane.updateEndpoints(ENDPOINTS, ReplicaSet.MIN_SUBSET_SIZE);
+        ReplicaSet otherWorker = new ReplicaSet(worker.context, "p0", ROOT_ORDINAL);
+        otherWorker.updateEndpoints(ENDPOINTS, ReplicaSet.MIN_SUBSET_SIZE);
 
-        otherLane.maintainConnections(nowNanos);
-        assertThat(listMembers(otherLane)).containsExactly("d", "a", "b");
+        otherWorker.maintainConnections(nowNanos);
+        assertThat(listMembers(otherWorker)).containsExactly("d", "a", "b");
 
-        lane.acceptConnection("b", Message.MAX_PROTOCOL_VERSION);
-        Stream.of("d", "a").forEach(address -> lane.acceptConnection(address, Message.MAX_PROTOCOL_VERSION));
-        otherLane.maintainConnections(nowNanos + SlowReplicas.EXCLUSION_NANOS);
-        assertThat(listMembers(otherLane)).containsExactly("d", "e", "a");
+        worker.acceptConnection("b", Message.MAX_PROTOCOL_VERSION);
+        Stream.of("d", "a").forEach(address -> worker.acceptConnection(address, Message.MAX_PROTOCOL_VERSION));
+        otherWorker.maintainConnections(nowNanos + SlowReplicas.EXCLUSION_NANOS);
+        assertThat(listMembers(otherWorker)).containsExactly("d", "e", "a");
     }
 
     @Test
@@ -145,14 +145,14 @@ class ReplicaSetTest {
         }
         recordLatencies(2 * Replica.MAX_SLOW_NANOS, Set.of("d", "e", "a"));
 
-        assertThat(lane.connections).containsOnlyKeys("d", "e", "a");
+        assertThat(worker.connections).containsOnlyKeys("d", "e", "a");
     }
 
     @Test
     void excludedReplicaIsUsedIfTheSparesAreDown() {
         recordLatencies(2 * Replica.MAX_SLOW_NANOS, Set.of("e"));
         for (String address : List.of("b", "c")) {
-            lane.connections.get(address).onClose(new ConnectException());
+            worker.connections.get(address).onClose(new ConnectException());
             replicas.maintainConnections(nowNanos);
         }
 
@@ -161,29 +161,31 @@ class ReplicaSetTest {
 
     @Test
     void partitionIsStalledOnlyIfAConnectionIsSilentAndNoOtherIsQuick() {
-        lane.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(50));
+        worker.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(50));
         assertThat(replicas.isStalled(0)).isFalse();
 
         Stream.of("e", "a")
-                .forEach(leafId -> lane.connections.get(leafId).getDetector().recordRequest(-MILLISECONDS.toNanos(20)));
+                .forEach(leafId ->
+                        worker.connections.get(leafId).getDetector().recordRequest(-MILLISECONDS.toNanos(20)));
         assertThat(replicas.isStalled(0)).isTrue();
 
-        lane.connections.get("d").getDetector().recordUntimedAnswer(0);
-        lane.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(20));
+        worker.connections.get("d").getDetector().recordUntimedAnswer(0);
+        worker.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(20));
         assertThat(replicas.isStalled(0)).isFalse();
     }
 
     @ParameterizedTest
     @CsvSource({"40, 8, 3", "100, 8, 3", "16, 8, 8", "1, 8, 24", "1, 1, 3", "0, 2, 6"})
-    void subsetIsLargerWithFewPartitions(int partitionCount, int laneCount, int expectedSize) {
-        assertThat(ConnectionPool.computeSubsetSize(partitionCount, laneCount)).isEqualTo(expectedSize);
+    void subsetIsLargerWithFewPartitions(int partitionCount, int workerCount, int expectedSize) {
+        assertThat(ConnectionPool.computeSubsetSize(partitionCount, workerCount))
+                .isEqualTo(expectedSize);
     }
 
     /** Each serving leaf answers once per step: after 40 ms if it is one of {@code slowLeafIds}, and otherwise after 2 ms. */
     private void recordLatencies(long durationNanos, Set<String> slowLeafIds) {
         for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
             nowNanos += STEP_NANOS;
-            lane.connections.forEach((leafId, connection) -> {
+            worker.connections.forEach((leafId, connection) -> {
                 if (connection.getAnnouncement() != null) {
                     long sentNanos = nowNanos - MILLISECONDS.toNanos(slowLeafIds.contains(leafId) ? 40 : 2);
                     connection.getDetector().recordRequest(sentNanos);

@@ -6,7 +6,7 @@ import io.trimfan.root.admission.LinkBacklog;
 import org.junit.jupiter.api.Test;
 
 class UnansweredBytesTest {
-    private final LinkBacklog backlog = new LaneFixture().context.admission().getLinkBacklog();
+    private final LinkBacklog backlog = new WorkerFixture().context.admission().getLinkBacklog();
     private final UnansweredBytes bytes = new UnansweredBytes(backlog);
 
     @Test

@@ -152,7 +152,7 @@ class FaultScenarioTest {
     }
 
     @Test
-    void neitherSilentLeafNorIdleLaneRetainsAnsweredRequest() {
+    void neitherSilentLeafNorIdleWorkerRetainsAnsweredRequest() {
         cluster.getLeafProcess("p1-0").pauseMillis(8000);
         cluster.getLeafProcess("p1-1").pauseMillis(8000);
         CompletableFuture<WeakReference<FeatureSnapshot>> snapshot = scoreModel("click", ScoreQuery.DEFAULT_TIMEOUT)
@@ -362,7 +362,7 @@ class FaultScenarioTest {
                         largeCluster.getLeafProcess("p0-" + (index + 10) % 12).crash());
         largeCluster.events.advanceMillis(1000);
         assertThat(largeCluster.runTraffic(200)).allMatch(CheckedRequest::isComplete);
-        // Each of the two roots uses half of an intact partition, with both of its lanes.
+        // Each of the two roots uses half of an intact partition, with both of its workers.
         assertThat(IntStream.range(0, 12).mapToObj(index -> largeCluster.getLeafProcess("p1-" + index).links))
                 .allMatch(links -> links.size() == 2);
     }

@@ -24,9 +24,9 @@ import io.trimfan.leaf.RowAssembler;
 import io.trimfan.node.Credentials;
 import io.trimfan.reuse.leaf.TrimmedRowCache;
 import io.trimfan.root.engine.EngineSettings;
-import io.trimfan.root.engine.LaneRuntime;
 import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
+import io.trimfan.root.engine.WorkerRuntime;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
@@ -221,7 +221,7 @@ final class SimulatedCluster implements AutoCloseable {
 
     private Root createRoot(String rootId) {
         SimulatedProcess process = new SimulatedProcess(rootId, events, random);
-        LaneRuntime runtime = new LaneRuntime(process, (address, listener) -> {
+        WorkerRuntime runtime = new WorkerRuntime(process, (address, listener) -> {
             Leaf leaf = leaves.get(address);
             if (leaf.process.crashed) {
                 refusedConnectionCount++;

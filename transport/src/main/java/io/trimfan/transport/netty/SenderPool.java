@@ -6,20 +6,20 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Threads that shorten a fan-out by making its socket writes on idle cores. Thread-safe. */
 public final class SenderPool implements AutoCloseable {
-    /** A lane builds payloads about as fast as this many threads write them. */
+    /** A worker builds payloads about as fast as this many threads write them. */
     private static final int MAX_THREAD_COUNT = 4;
-    /** More simultaneous fan-outs mean that cores are scarce, and a lane would wait for a descheduled sender. */
-    private static final int LANES_PER_ASSISTED_BATCH = 4;
+    /** More simultaneous fan-outs mean that cores are scarce, and a worker would wait for a descheduled sender. */
+    private static final int WORKERS_PER_ASSISTED_BATCH = 4;
 
     private final ExecutorService threads;
     private final int maxAssistedBatchCount;
     private final AtomicInteger openBatchCount = new AtomicInteger();
 
-    public SenderPool(int laneCount) {
+    public SenderPool(int workerCount) {
         threads = Executors.newFixedThreadPool(
-                Math.clamp(laneCount / 2, 1, MAX_THREAD_COUNT),
+                Math.clamp(workerCount / 2, 1, MAX_THREAD_COUNT),
                 Thread.ofPlatform().name("sender-", 0).daemon().factory());
-        maxAssistedBatchCount = laneCount / LANES_PER_ASSISTED_BATCH;
+        maxAssistedBatchCount = workerCount / WORKERS_PER_ASSISTED_BATCH;
     }
 
     void onBatchOpened() {

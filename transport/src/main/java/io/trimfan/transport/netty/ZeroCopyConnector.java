@@ -37,7 +37,7 @@ public final class ZeroCopyConnector implements Connector {
         try {
             return new ZeroCopyConnector(connector, new PayloadFile(), senders);
         } catch (IOException e) {
-            logger.info("A lane copies its payloads, because it has no file on huge pages: {}", e.getMessage());
+            logger.info("A worker copies its payloads, because it has no file on huge pages: {}", e.getMessage());
             return connector;
         }
     }

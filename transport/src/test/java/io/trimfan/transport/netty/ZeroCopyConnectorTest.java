@@ -39,10 +39,10 @@ class ZeroCopyConnectorTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final EventLoops rootLoops = new EventLoops("root", 1);
     private final EventLoops leafLoops = new EventLoops("leaf", 1);
-    private final EventLoopScheduler lane = rootLoops.getSchedulers().getFirst();
+    private final EventLoopScheduler worker = rootLoops.getSchedulers().getFirst();
     private final SenderPool senders = new SenderPool(8);
     private final Connector connector =
-            ZeroCopyConnector.wrapIfSupported(new NettyConnector(lane, null, CongestionControl.SYSTEM), senders);
+            ZeroCopyConnector.wrapIfSupported(new NettyConnector(worker, null, CongestionControl.SYSTEM), senders);
     private final int port = LinkServer.listen(leafLoops, HostAndPort.fromParts("127.0.0.1", 0), null, LeafEnd::new);
     private final CompletableFuture<Void> leafResumption = new CompletableFuture<>();
 
@@ -121,7 +121,7 @@ class ZeroCopyConnectorTest {
     }
 
     private void sendBatch(Runnable sends) {
-        CompletableFuture.runAsync(() -> connector.sendConcurrently(sends), lane)
+        CompletableFuture.runAsync(() -> connector.sendConcurrently(sends), worker)
                 .join();
     }
 
@@ -131,7 +131,7 @@ class ZeroCopyConnectorTest {
             payload.release();
             return payload.buffer() instanceof PayloadFile.Extent;
         };
-        return CompletableFuture.supplyAsync(probe, lane).join();
+        return CompletableFuture.supplyAsync(probe, worker).join();
     }
 
     private final class RootEnd implements LinkListener {

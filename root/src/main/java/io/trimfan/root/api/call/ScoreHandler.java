@@ -106,7 +106,7 @@ public final class ScoreHandler {
             return scoreWithInputs(context, codec, arguments, query, permit);
         }
 
-        // Encoding on the connection's event loop frees the lane, and leaves the bytes in the cache of the core that
+        // Encoding on the connection's event loop frees the worker, and leaves the bytes in the cache of the core that
         // sends them.
         return service.score(query, permit)
                 .thenApplyAsync(

@@ -5,14 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 
 /**
- * Whether a lane has time for another request. A root fills its lanes in order, because a few busy connections have a shorter
+ * Whether a worker has time for another request. A root fills its workers in order, because a few busy connections have a shorter
  * tail and fewer packets than many idle ones. Thread-safe. See journal/leaf-messages.md.
  */
-final class LaneLoad {
-    /** More requests wait for slow leaves or stalled connections, and another lane has other connections. */
+final class WorkerLoad {
+    /** More requests wait for slow leaves or stalled connections, and another worker has other connections. */
     private static final int MAX_REQUEST_COUNT = 6;
 
-    /** Sending a request's frames is about half of the lane's work on it. */
+    /** Sending a request's frames is about half of the worker's work on it. */
     private static final int WORK_FACTOR = 2;
 
     /** Spreads a burst also while the estimate is that of small requests, or of none. */
@@ -29,7 +29,7 @@ final class LaneLoad {
     @GuardedBy("this")
     private long busyUntilNanos;
 
-    LaneLoad(long nowNanos) {
+    WorkerLoad(long nowNanos) {
         busyUntilNanos = nowNanos;
     }
 
@@ -47,7 +47,7 @@ final class LaneLoad {
         busyUntilNanos = nowNanos + Math.max(MIN_WORK_NANOS, WORK_FACTOR * meanSendNanos);
     }
 
-    /** Sends new requests to other lanes until {@code endNanos}, or until this one is idle. */
+    /** Sends new requests to other workers until {@code endNanos}, or until this one is idle. */
     synchronized void markBusy(long endNanos) {
         busyUntilNanos = endNanos;
     }

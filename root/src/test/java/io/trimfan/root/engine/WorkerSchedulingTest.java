@@ -13,13 +13,13 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class LaneSchedulingTest {
+class WorkerSchedulingTest {
     private final ManualScheduler scheduler = new ManualScheduler();
     private final List<String> events = new ArrayList<>();
 
     @Test
-    void laneTakesRequestsWhileItsWorkOnThemDoesNotOverlap() {
-        LaneLoad load = new LaneLoad(0);
+    void workerTakesRequestsWhileItsWorkOnThemDoesNotOverlap() {
+        WorkerLoad load = new WorkerLoad(0);
         IntStream.range(0, 100).forEach(_ -> load.recordSends(1_000_000));
 
         assertThat(load.tryAddRequest(0)).isTrue();
@@ -28,8 +28,8 @@ class LaneSchedulingTest {
     }
 
     @Test
-    void laneIsFullWhileManyRequestsWaitForLeaves() {
-        LaneLoad load = new LaneLoad(0);
+    void workerIsFullWhileManyRequestsWaitForLeaves() {
+        WorkerLoad load = new WorkerLoad(0);
         assertThat(LongStream.range(0, 10).map(MILLISECONDS::toNanos).filter(load::tryAddRequest))
                 .hasSize(6);
 
@@ -38,8 +38,8 @@ class LaneSchedulingTest {
     }
 
     @Test
-    void laneWithALargeRequestTakesNoOtherUntilItEnds() {
-        LaneLoad load = new LaneLoad(0);
+    void workerWithALargeRequestTakesNoOtherUntilItEnds() {
+        WorkerLoad load = new WorkerLoad(0);
         load.addRequest(0);
         load.markBusy(MILLISECONDS.toNanos(3000));
         assertThat(load.tryAddRequest(MILLISECONDS.toNanos(100))).isFalse();

@@ -8,11 +8,11 @@ import io.trimfan.transport.Scheduler;
 import java.util.random.RandomGenerator;
 
 /**
- * What the connections of one lane share.
+ * What the connections of one worker share.
  *
- * @param laneCount the number of lanes in the root
+ * @param workerCount the number of workers in the root
  */
-public record LaneContext(
+public record WorkerContext(
         Scheduler scheduler,
         Connector connector,
         RandomGenerator random,
@@ -21,4 +21,4 @@ public record LaneContext(
         AdmissionController admission,
         Credentials credentials,
         String rootId,
-        int laneCount) {}
+        int workerCount) {}

@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
-/** One lane whose leaves are played by the test. */
-final class LaneFixture {
+/** One worker whose leaves are played by the test. */
+final class WorkerFixture {
     static final Signature SIGNATURE = Signature.of(List.of(Feature.of("likes", Scope.CANDIDATE, ValueType.INT32)));
 
     final ManualScheduler scheduler = new ManualScheduler();
@@ -27,7 +27,7 @@ final class LaneFixture {
     final Map<String, LeafConnection> connections = new TreeMap<>();
 
     final Map<String, FakeLink> links = new TreeMap<>();
-    final LaneContext context = new LaneContext(
+    final WorkerContext context = new WorkerContext(
             scheduler,
             (address, listener) -> connections.put(address, (LeafConnection) listener),
             new SplittableRandom(1),

@@ -20,14 +20,14 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** One thread of a roofline root, with its own connection to every leaf. Only its event loop touches its state. */
-final class RooflineLane implements RequestSender {
+final class RooflineWorker implements RequestSender {
     private record Connection(Channel channel, ByteBuf payload, Queue<Runnable> unanswered) {}
 
     private final EventLoop eventLoop;
     private final List<List<Connection>> replicasByPartition = new ArrayList<>();
     private final RandomGenerator random = new SplittableRandom();
 
-    RooflineLane(
+    RooflineWorker(
             EventLoop eventLoop, RooflineRoot.Job job, Map<Integer, ByteBuf> payloadBySize, Credentials credentials) {
         this.eventLoop = eventLoop;
         for (RooflineRoot.Partition partition : job.partitions()) {

@@ -10,12 +10,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /**
- * One thread with its own leaf connections and scratch memory. A request stays on its lane from the fetch to the
+ * One thread with its own leaf connections and scratch memory. A request stays on its worker from the fetch to the
  * result, so the request path takes no locks.
  *
  * @param load the only part that other threads access
  */
-record Lane(
+record Worker(
         Scheduler scheduler,
         Connector connector,
         ConnectionPool connections,
@@ -24,7 +24,7 @@ record Lane(
         RandomGenerator random,
         FanOutBatcher batcher,
         StepQueue steps,
-        LaneLoad load) {
+        WorkerLoad load) {
     /** Runs {@code step} once, when {@code future} is done or after {@code maxWaitNanos}. See {@link StepQueue}. */
     void runWhenDone(CompletableFuture<?> future, long maxWaitNanos, long responseDueNanos, Runnable step) {
         if (future.isDone()) {

@@ -1,7 +1,0 @@
-package io.trimfan.root.engine;
-
-import io.trimfan.transport.Connector;
-import io.trimfan.transport.Scheduler;
-
-/** A lane's thread and its access to the network: real in a root process, fake in a simulation. */
-public record LaneRuntime(Scheduler scheduler, Connector connector) {}
