@@ -86,11 +86,12 @@ includes those above it, except the rejected one.
 | The minimum must grow, and only such stages steer the limit | 0 | 0-327 | 306-1,002 | 1,128-1,773 |
 | Rejected: raise the limit while all responses are complete, and require 300 ms | 0 | 0 | 0-405 | 609-934 |
 | Require 300 ms, and a base that is the usual latency instead of the lowest | 0 | 0 | 0-191 | 287-359 |
-| **Final, with the fixes below** | **0** | **0** | **0-232** | **430-808** |
+| With the fixes below | 0 | 0 | 0-232 | 430-808 |
+| **Require 400 ms (another random sequence)** | **0** | **0** | **0-146** | **306-669** |
 
 Most refusals had come from staying in overload, not from entering it. The longest of 43 noisy delays, each measured against its lowest
 value ever, was usually above the target, so the limit kept falling and kept refusing. **At three and four times the recorded delays there
-are still refusals.** There, every leaf is over 60 ms late at once and ever later for 300 ms, which is what a saturated link looks like.
+are still refusals.** There, every leaf is over 60 ms late at once and ever later for 400 ms, which is what a saturated link looks like.
 
 | Step | Result |
 | --- | --- |
@@ -106,6 +107,12 @@ are still refusals.** There, every leaf is over 60 ms late at once and ever late
 With overload and the recorded delays together, most seconds complete 85 to 100% of the capacity. In the recording's worst seconds a
 saturated link still falls to 60%, as it did before, because the delays of all leaves then count as its queue.
 
+The zeros at twice the delays were partly luck. With eight other random sequences, 3 of the 32 replays had an episode of 42 to 84 refusals.
+Observing for 400 ms instead of 300, as the controller now does, left 2. Waiting for 2 timeouts of delay instead of 1.5 left 1, but at ten
+times the capacity a fair link then completed 383 requests against its test's limit of 400. With 400 ms, one of two seeds completed only 83% of the
+goodput in the second second, on a link with one queue at a timeout of 500 ms. A partition whose replicas become slow one after the other can also
+still pass for a growing queue, as it did in one of some thousand fault schedules.
+
 ## The root's own link
 
 On separate machines the standing queue missed the most important overload. Two roots with cold leaves needed 2 to 4 MB per request at 200 per
@@ -119,8 +126,9 @@ recent delivery rate, with a floor in bytes. The check is after the fetch, since
 backlog that was checked at admission. The kernel's own count (`SIOCOUTQ`) was not tried for leaves: with large packets a frame is one segment,
 whose acknowledgement can wait for the answer.
 
-A limit remains: leaves that are usually more than 20 ms slower than their quickest answer look like a full link, if the root sends them over
-250 MB/s.
+The first version took a connection's lowest latency as the base, so leaves that score for 30 ms looked like a full link. The base is now the
+lowest round trip plus each reply's scoring time. A limit remains: if frames usually wait over 20 ms elsewhere, such as in the leaves' queues,
+and more than 5 MB are unanswered, that still looks like a full link.
 
 Another run on contended hosts completed 33%, with 63% late and 3.7% refused, because the clients' connections were backlogged by 300 to 600 ms.
 The root counted those responses as sent, since the kernel had accepted them. `TCP_NOTSENT_LOWAT` now keeps the backlog in the process, where

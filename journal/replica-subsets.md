@@ -36,3 +36,9 @@ With 2 replicas there is nothing to replace, so the first two rows differ only b
 The tail there comes from a stalled connection to the quick replica while the other replica is slow. The stall's late answers then kept the
 estimate high for several more heartbeats, and meanwhile the root's other lane had a working connection to the same leaf. Neither fix alone
 removes that tail.
+
+## Slow start
+
+On separate machines, all the loss of one warm run came in the second after a canary or a promotion, when a leaf with a cold cache got half of
+its partition's calls at once, at ten times the usual size. A leaf's share now rises over 5 s. Its cost is multiplied, and it is not excluded,
+so a partition whose other replicas are busy still uses it. The gain was not measured.

@@ -13,7 +13,7 @@ import io.trimfan.root.scoring.ScoreQuery;
  * quick, while lost packets delay others and the responses to clients by hundreds of milliseconds. See journal/admission.md.
  */
 public final class LinkBacklog {
-    /** The limit is what the link delivers in this time, in addition to the frames' lowest latency. */
+    /** The limit is what the link delivers in this time, in addition to the frames' latency on an idle link. */
     private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
     /** A root with little traffic has not seen its link's capacity. This is 2 Gbit/s. */
@@ -80,10 +80,10 @@ public final class LinkBacklog {
         bytesSinceAdmission += frameLength;
     }
 
-    /** {@code minLatencyNanos} is the lowest latency of the frame's connection. */
-    public synchronized void recordDelivery(int frameLength, long minLatencyNanos, long nowNanos) {
+    /** {@code idleLatencyNanos} is the latency that the frame would have had on an idle link. */
+    public synchronized void recordDelivery(int frameLength, long idleLatencyNanos, long nowNanos) {
         intervalBytes += frameLength;
-        intervalWeightedLatencySum += (double) frameLength * (double) minLatencyNanos;
+        intervalWeightedLatencySum += (double) frameLength * (double) idleLatencyNanos;
         double elapsedNanos = (double) (nowNanos - intervalStartNanos);
         if (elapsedNanos >= RATE_INTERVAL_NANOS) {
             double decay = Math.pow(0.5, elapsedNanos / RATE_HALF_LIFE_NANOS);
@@ -100,7 +100,7 @@ public final class LinkBacklog {
     }
 
     /** Whether the backlog has been above its limit for a while, or has lately caused a refusal. */
-    synchronized boolean isCongested(long nowNanos) {
+    public synchronized boolean isCongested(long nowNanos) {
         return nowNanos - recoveryNanos < 0
                 || (backlogBytes > computeLimitBytes() && nowNanos - withinLimitNanos >= MIN_EXCESS_NANOS);
     }

@@ -16,7 +16,7 @@ import java.util.Arrays;
  */
 public final class QueueMonitor {
     /** Longer than a busy host stalls a machine, and short enough that the backlog of twice the capacity drains in a second. */
-    private static final long MIN_STANDING_NANOS = MILLISECONDS.toNanos(300);
+    private static final long MIN_STANDING_NANOS = MILLISECONDS.toNanos(400);
 
     /** A delay of this many timeouts is not observed any longer, because the backlog would take seconds to drain. */
     private static final double MAX_DELAY_TIMEOUTS = 1.5;

@@ -32,6 +32,7 @@ import io.trimfan.transport.Message.Withdrawal;
 import io.trimfan.transport.ProtocolException;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,8 @@ public final class LeafConnection implements LinkListener {
 
     static final long HEARTBEAT_INTERVAL_NANOS = SECONDS.toNanos(3);
     static final long SLOW_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    static final long SLOW_START_NANOS = SECONDS.toNanos(5);
 
     private final WorkerContext context;
     private final LeafIdentity identity;
@@ -64,6 +67,7 @@ public final class LeafConnection implements LinkListener {
     private @Nullable DesiredState leafState;
     private @Nullable Signature definedUnion;
     private @Nullable Signature latestSignature;
+    private long signatureNanos;
     private boolean established;
     private boolean pingPending;
     private boolean suspected;
@@ -149,6 +153,17 @@ public final class LeafConnection implements LinkListener {
     /** Whether the leaf is unlikely to answer soon, so that it gets frames only if no other replica can. */
     public boolean isEjected(long nowNanos) {
         return pausing || detector.isSuspected(nowNanos);
+    }
+
+    /**
+     * Returns a value that rises from 0 to 1 after the leaf has announced its signature. Its row cache may be cold meanwhile, and
+     * its frames ten times their usual size.
+     */
+    public double getSlowStartProgress(long nowNanos) {
+        long ageNanos = nowNanos - signatureNanos;
+        return ageNanos >= SLOW_START_NANOS || !acceptsReusePayloads() || isLocal()
+                ? 1
+                : (double) Math.max(0, ageNanos) / SLOW_START_NANOS;
     }
 
     Health getHealth(long nowNanos) {
@@ -271,6 +286,9 @@ public final class LeafConnection implements LinkListener {
 
     private void replaceAnnouncement(@Nullable Announcement replacement) {
         latestSignature = getSignature(replacement);
+        if (!Objects.equals(latestSignature, getSignature(announcement))) {
+            signatureNanos = context.scheduler().getNanoTime();
+        }
         context.view().replaceSignature(getSignature(announcement), latestSignature);
         announcement = replacement;
         if (!established) {
@@ -302,7 +320,11 @@ public final class LeafConnection implements LinkListener {
         PendingRequests.Entry request = pendingRequests.getOldest(answer.requestId());
         detector.recordAnswer(request.sentNanos, nowNanos);
         if (!isLocal()) {
-            unansweredBytes.recordAnswer(request.frameLength, request.sentNanos, nowNanos);
+            unansweredBytes.recordAnswer(
+                    request.frameLength,
+                    request.sentNanos,
+                    answer instanceof ScoreReply reply ? reply.scoringNanos() : 0,
+                    nowNanos);
         }
         switch (answer) {
             case ScoreReply reply -> handleReply(reply, request, nowNanos);

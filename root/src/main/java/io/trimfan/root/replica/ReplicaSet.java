@@ -31,6 +31,9 @@ public final class ReplicaSet {
     /** Latencies below this count as equal, so that a canary's share of traffic is its share of the leaves. */
     private static final long LATENCY_FLOOR_NANOS = MILLISECONDS.toNanos(10);
 
+    /** A leaf in slow start still gets the calls that would queue at the others. */
+    private static final int SLOW_START_COST_FACTOR = 8;
+
     private final WorkerContext context;
     private final HedgePolicy hedgePolicy;
     private final SlowReplicas slowReplicas;
@@ -55,6 +58,7 @@ public final class ReplicaSet {
      * which the root fetches and trims once.
      */
     public @Nullable LeafConnection selectConnection(Predicate<LeafConnection> filter, long seed, long nowNanos) {
+        double minProgress = new SplittableRandom(~seed + partitionHash).nextDouble();
         LeafConnection best = null;
         boolean bestSuspected = true;
         double bestCost = Double.POSITIVE_INFINITY;
@@ -67,6 +71,7 @@ public final class ReplicaSet {
                 continue;
             }
             double cost = computeCost(connection, nowNanos) * getCostFactor(seed, index);
+            cost *= connection.getSlowStartProgress(nowNanos) < minProgress ? SLOW_START_COST_FACTOR : 1;
             boolean suspected = connection.isEjected(nowNanos);
             if (suspected == bestSuspected ? cost < bestCost : bestSuspected) {
                 best = connection;

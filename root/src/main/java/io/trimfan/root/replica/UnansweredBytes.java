@@ -11,7 +11,7 @@ final class UnansweredBytes {
 
     private final LinkBacklog backlog;
     private long byteCount;
-    private long minLatencyNanos = Long.MAX_VALUE;
+    private long minRoundTripNanos = Long.MAX_VALUE;
     private boolean counted = true;
 
     UnansweredBytes(LinkBacklog backlog) {
@@ -23,9 +23,11 @@ final class UnansweredBytes {
         addBytes(frameLength, nowNanos);
     }
 
-    void recordAnswer(int frameLength, long sentNanos, long nowNanos) {
-        minLatencyNanos = Math.min(minLatencyNanos, nowNanos - sentNanos);
-        backlog.recordDelivery(frameLength, minLatencyNanos, nowNanos);
+    /** {@code scoringNanos} is the part of the latency that the leaf reports as its own, during which the link is free. */
+    void recordAnswer(int frameLength, long sentNanos, long scoringNanos, long nowNanos) {
+        long leafNanos = Math.clamp(scoringNanos, 0, Math.max(0, nowNanos - sentNanos));
+        minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - sentNanos - leafNanos);
+        backlog.recordDelivery(frameLength, minRoundTripNanos + leafNanos, nowNanos);
         addBytes(-frameLength, nowNanos);
     }
 

@@ -1,12 +1,17 @@
 package io.trimfan.root.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.root.scoring.RootStatus.Health;
 import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
 import io.trimfan.transport.Message;
@@ -172,6 +177,20 @@ class ReplicaSetTest {
         worker.connections.get("d").getDetector().recordUntimedAnswer(0);
         worker.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(20));
         assertThat(replicas.isStalled(0)).isFalse();
+    }
+
+    @Test
+    void shareOfALeafWithANewSignatureRisesGradually() {
+        worker.scheduler.advanceToMillis(NANOSECONDS.toMillis(LeafConnection.SLOW_START_NANOS));
+        Signature signature = Signature.of(List.of(Feature.of("views", Scope.CANDIDATE, ValueType.INT32)));
+        worker.connections.get("d").onMessage(new Message.Announcement(2, "click", "v2", signature), 0);
+
+        nowNanos = worker.scheduler.getNanoTime();
+        assertThat(countSelections()).containsOnlyKeys("e", "a");
+        nowNanos += LeafConnection.SLOW_START_NANOS / 2;
+        assertThat(countSelections().get("d")).isBetween(120L, 220L);
+        nowNanos += LeafConnection.SLOW_START_NANOS / 2;
+        assertThat(countSelections().get("d")).isBetween(280L, 390L);
     }
 
     @ParameterizedTest
