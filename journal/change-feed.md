@@ -121,3 +121,8 @@ Real processes agree. `bench run` of the main job with 2 partitions of 2 replica
 machine with four runnable threads per core, refused three quarters of the requests, never became warm, and read 17%.
 
 The release 0.1 itself wrote and deleted rows in SQLite and Redis under a subscriber, which was told of each change and saw no gap.
+
+## After Valkey Cluster
+
+Hash slots, subscriptions to replicas and the notice of a rollback served only the Cluster, and were removed with it. A proof now
+names a shard. A Valkey or Redis primary has one subscription, and the replicated store's feed follows its log.

@@ -96,6 +96,10 @@ in one process, a million new rows went in at 84,000 to 87,000 per second, and r
   itself is intact. Such a node now counts as down. The cost is that an operator must act if it coincides with another voter's restart.
 - Disks of one size fill together, which ended the leadership and, 30 s later, the reads. Serving reads without a leader would break the
   bound on staleness, so a shard now refuses writes while a majority is nearly full.
+- A malformed row failed every call in its group commit, and on SQLite and Valkey it stayed first in the expiry index. It is now an
+  outcome of its own change, and its expiry is postponed.
+- Calls to a dead shard each held one of a root's 256 write permits for 10 s, so writes to every shard got 429. After the first timeout
+  they now fail at once.
 - Peer frames had no checksum. Ratis computes its own only when it writes the log, so a bit flipped in transit would have stayed.
 - Each killed node left a copy of RocksDB's library in the temporary directory. It is now deleted as soon as it is loaded.
 

@@ -258,3 +258,12 @@ Promise 4 held in all.
   1.25 times its required bytes. The sample is now weighted by size.
 - A request that started again earned its byte allowance twice, which reached 1.101.
 - A hedge to a cold leaf lost its partition when a row changed before its values had loaded. The request now starts again.
+
+## Which values a request fetches
+
+The root first fetched what any active leaf lacked, and every value for a second after any plain frame. So one narrow model raised the
+store reads of requests for another from 0 to 51% of their rows. Both rules now look only at the request's own partitions.
+
+Choosing one leaf per partition before the fetch would fetch less still. It was not built: a hedge or a failover to the other replica
+would then need a second round trip to the store, and the choice would be older by the fetch's duration. The cost is that a canary
+whose frames are plain makes every request for its partition fetch all values.

@@ -109,3 +109,10 @@ Each change made it stricter, so runs 1 to 4 and those on 252ab9c had the weakes
   only that shard's slots are excused, half of the old disks are 0.3 s old, and the bound of 2 s is a check instead of a figure.
 - A new root took longer to start than the operator took to accept a restore, so it never saw the restored shard. From run 7 on, the
   acceptance waits for it. Then seven restores of the store in a row drew no new root, so from run 13 on every restore has one.
+
+## On separate machines
+
+One run of 9 minutes on commit e2a246d watched 2 shards and 2 listeners that held a million rows of the main job. The faults were a power
+loss of one node and, twice, of all; two-way, one-way and partial partitions; an old disk while another node lagged and the third was
+dead; and an empty, a damaged and a full disk. Of 124,000 acknowledged changes and 1.8 million scores, none was lost or stale. The store
+recovered unaided, and the audit read 163,223 entities.
