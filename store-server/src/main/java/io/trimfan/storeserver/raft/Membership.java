@@ -31,11 +31,8 @@ public final class Membership {
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LISTENER_TIMEOUT = Duration.ofSeconds(20);
 
-    /**
-     * A listener that is silent for longer cannot become a voter. The joining of another also drops it, because Ratis
-     * would wait for it.
-     */
-    private static final Duration MAX_SILENCE = Duration.ofSeconds(2);
+    /** A node that has responded within this time, and lacks at most {@link #MAX_VOTER_LAG} entries, can take over. */
+    private static final Duration MAX_VOTER_SILENCE = Duration.ofSeconds(2);
 
     private static final int MAX_VOTER_LAG = 1000;
 
@@ -94,7 +91,7 @@ public final class Membership {
         }
         replaceMembers(
                 members,
-                Stream.concat(excludeListeners(members, MAX_SILENCE).stream(), Stream.of(listener.withVoter(false)))
+                Stream.concat(members.stream(), Stream.of(listener.withVoter(false)))
                         .toList());
     }
 
@@ -124,29 +121,24 @@ public final class Membership {
     private boolean isCaughtUp(int nodeId) {
         return sender.getFollowers().stream()
                 .anyMatch(follower -> ShardPeers.toNodeId(follower.getId()) == nodeId
-                        && follower.getLastRpcResponseTime().elapsedTimeMs() < MAX_SILENCE.toMillis()
+                        && follower.getLastRpcResponseTime().elapsedTimeMs() < MAX_VOTER_SILENCE.toMillis()
                         && follower.getMatchIndex() + MAX_VOTER_LAG
                                 >= division.getRaftLog().getLastCommittedIndex());
     }
 
     /** Never blocks, and does nothing unless this node is the leader. */
     void removeUnresponsiveListeners() {
+        Set<Integer> unresponsiveIds = sender.getFollowers().stream()
+                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() > LISTENER_TIMEOUT.toMillis())
+                .map(follower -> ShardPeers.toNodeId(follower.getId()))
+                .collect(Collectors.toSet());
         List<StoreMember> members = listMembers();
-        List<StoreMember> remaining = excludeListeners(members, LISTENER_TIMEOUT);
+        List<StoreMember> remaining = members.stream()
+                .filter(member -> member.voter() || !unresponsiveIds.contains(member.id()))
+                .toList();
         if (remaining.size() < members.size()) {
             removalExecutor.execute(() -> replaceMembers(members, remaining));
         }
-    }
-
-    /** Returns {@code members} without the listeners that have not responded for {@code timeout}. */
-    private List<StoreMember> excludeListeners(List<StoreMember> members, Duration timeout) {
-        Set<Integer> unresponsiveIds = sender.getFollowers().stream()
-                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() > timeout.toMillis())
-                .map(follower -> ShardPeers.toNodeId(follower.getId()))
-                .collect(Collectors.toSet());
-        return members.stream()
-                .filter(member -> member.voter() || !unresponsiveIds.contains(member.id()))
-                .toList();
     }
 
     private void replaceMembers(List<StoreMember> expected, List<StoreMember> members) {
