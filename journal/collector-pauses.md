@@ -32,6 +32,9 @@ ran one collection before it served and one with notice (113 to 151 ms), and eve
 Young collections take 1 to 3 ms without rollouts, and 5 to 9 ms when they copy a new version of the main job's largest model.
 A model of tens of megabytes fills the young generation with live objects, and will exceed 10 ms. That was not measured.
 
+A rollout's CPU time is small. With a version every 4 s, a leaf spent 10 to 35 ms per version on loading, and 70 to 240 ms in the JIT
+compilers, which fell over the first minute. So the loader and the compilers keep their normal priority.
+
 ## Roots and the store
 
 With a 2 GB heap, a root's young collections took 2.3 to 9.9 ms (25 in a row). On a 32 GB machine the default heap grew to 12 GB, and they took 10 to

@@ -47,9 +47,9 @@ public final class CatalogInferrer {
         for (ColumnProfile column : profiler.columns.subList(ID_SLOT + 1, profiler.columns.size())) {
             try {
                 features.add(column.toFeature(scope, group, profiler.rowCount));
-                String doubt = column.findTypeDoubt();
-                if (doubt != null) {
-                    notes.add("column '%s' %s".formatted(column.getName(), doubt));
+                String ambiguity = column.findTypeAmbiguity();
+                if (ambiguity != null) {
+                    notes.add("column '%s' %s".formatted(column.getName(), ambiguity));
                 }
             } catch (TrimfanException e) {
                 notes.add("column '%s' is omitted: %s".formatted(column.getName(), e.getMessage()));

@@ -130,7 +130,7 @@ final class ColumnProfile {
 
     /** Returns why the user should check the drafted type, or null. */
     @Nullable
-    String findTypeDoubt() {
+    String findTypeAmbiguity() {
         if (firstString == null) {
             return types.isEmpty() ? "has no values, so check its type" : null;
         }

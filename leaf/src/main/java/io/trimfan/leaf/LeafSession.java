@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /** The leaf's end of one connection: the handshake, announcements, and the check and scoring of each frame. */
 public final class LeafSession implements LinkListener {
     private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(10);
-    /** A live root sends a heartbeat every few seconds, so a longer silence means that its machine is gone. */
+    /** A live root sends a heartbeat every few seconds, so a longer silence means that its machine has failed. */
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
     private static final Logger logger = LoggerFactory.getLogger(LeafSession.class);

@@ -71,10 +71,10 @@ final class ReplicationTest {
         assertThat(readRevisions(replica, ROW_COUNT)).containsExactly(1L);
 
         store.stopNodes(leader % 3 + 1, (leader + 1) % 3 + 1);
-        long aloneNanos = System.nanoTime();
+        long quorumLossNanos = System.nanoTime();
         store.awaitStatus(leader, status -> !status.writable());
 
-        assertThat(replica.findProof().nanos() - aloneNanos).isNegative();
+        assertThat(replica.findProof().nanos() - quorumLossNanos).isNegative();
         assertThat(replica.sampleIds(Scope.CANDIDATE, 1000)).hasSize(ROW_COUNT);
     }
 

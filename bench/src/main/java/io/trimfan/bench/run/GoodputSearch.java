@@ -98,8 +98,8 @@ public final class GoodputSearch {
     private Report runProbe(double rate) {
         Report report = runTrial(false, rate, PROBE_SECONDS);
         // The first probe meets a cold cluster, and its failure would cap every later rate.
-        boolean isDoubtful = steps.size() == 1 || report.completeFraction() >= MARGINAL_COMPLETE_FRACTION;
-        return isDoubtful && !isComplete(report) && report.countWrongAnswers() == 0
+        boolean isMarginal = steps.size() == 1 || report.completeFraction() >= MARGINAL_COMPLETE_FRACTION;
+        return isMarginal && !isComplete(report) && report.countWrongAnswers() == 0
                 ? runTrial(false, rate, PROBE_SECONDS)
                 : report;
     }

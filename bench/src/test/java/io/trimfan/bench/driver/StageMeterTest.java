@@ -23,17 +23,19 @@ class StageMeterTest {
     @ParameterizedTest
     @ValueSource(doubles = {0, 3600, -3600})
     void networkDelayIsAssignedToItsDirectionWhateverTheClockOffset(double offset) {
-        measure(NOW, offset, 0, 0.001, 0.001);
-        StageTimes outbound = measure(NOW + 1, offset, 0, 0.201, 0.001);
+        measureStages(NOW, offset, 0, 0.001, 0.001);
+        StageTimes outbound = measureStages(NOW + 1, offset, 0, 0.201, 0.001);
         assertThat(outbound.millisByStage().get(Cause.CLIENT_TO_ROOT)).isCloseTo(200.5f, within(0.5f));
         assertThat(outbound.findLongest(ALL)).isEqualTo(Cause.CLIENT_TO_ROOT);
-        assertThat(measure(NOW + 2, offset, 0, 0.001, 0.201).findLongest(ALL)).isEqualTo(Cause.ROOT_TO_CLIENT);
-        assertThat(measure(NOW + 3, offset, 0.1, 0.001, 0.001).findLongest(ALL)).isEqualTo(Cause.EARLIER_ATTEMPT);
+        assertThat(measureStages(NOW + 2, offset, 0, 0.001, 0.201).findLongest(ALL))
+                .isEqualTo(Cause.ROOT_TO_CLIENT);
+        assertThat(measureStages(NOW + 3, offset, 0.1, 0.001, 0.001).findLongest(ALL))
+                .isEqualTo(Cause.EARLIER_ATTEMPT);
     }
 
     @Test
     void stagesAddUpToTheLatency() {
-        StageTimes stages = measure(NOW, 0, 0.04, 0.003, 0.005);
+        StageTimes stages = measureStages(NOW, 0, 0.04, 0.003, 0.005);
         assertThat(stages.millisByStage().values().stream()
                         .mapToDouble(Float::doubleValue)
                         .sum())
@@ -43,8 +45,9 @@ class StageMeterTest {
 
     @Test
     void driftIsNotMistakenForDelay() {
-        measure(NOW, 0, 0, 0.001, 0.001);
-        assertThat(measure(NOW + 3600, 0.18, 0, 0.001, 0.15).findLongest(ALL)).isEqualTo(Cause.ROOT_TO_CLIENT);
+        measureStages(NOW, 0, 0, 0.001, 0.001);
+        assertThat(measureStages(NOW + 3600, 0.18, 0, 0.001, 0.15).findLongest(ALL))
+                .isEqualTo(Cause.ROOT_TO_CLIENT);
     }
 
     @Test
@@ -56,7 +59,8 @@ class StageMeterTest {
 
     /** The driver is 2 ms behind, and the root takes 20 ms. All arguments are in seconds. */
     @CanIgnoreReturnValue
-    private StageTimes measure(double sentAt, double offset, double attemptDelay, double outbound, double inbound) {
+    private StageTimes measureStages(
+            double sentAt, double offset, double attemptDelay, double outbound, double inbound) {
         Metadata headers = new Metadata();
         headers.put(
                 StageMeter.SERVER_TIMING,

@@ -68,9 +68,9 @@ final class Posts {
     long[] getRevisions(long[] ids, int rootIndex, double nowSeconds) {
         long[] revisions = new long[ids.length];
         Arrays.setAll(revisions, row -> latestRevisions[(int) ids[row]]);
-        int settledRevision = getRevisionAt(nowSeconds - REFRESH_SECONDS);
+        int refreshedRevision = getRevisionAt(nowSeconds - REFRESH_SECONDS);
         for (int row = 0; row < ids.length; row++) {
-            if (revisions[row] > settledRevision) {
+            if (revisions[row] > refreshedRevision) {
                 double phase = new SplittableRandom((ids[row] << 16) + rootIndex).nextDouble(REFRESH_SECONDS);
                 int visibleRevision = getRevisionAt(nowSeconds - (nowSeconds + phase) % REFRESH_SECONDS);
                 while (revisions[row] > visibleRevision) {

@@ -88,7 +88,7 @@ final class XgboostColumns {
                 .flatMap(column ->
                         CategoryLists.findNumberTextAmbiguity(getName(column), getStrings(column), catalog).stream())
                 .findFirst();
-        Optional<Ambiguity> doubtfulList = readColumns.stream()
+        Optional<Ambiguity> ambiguousList = readColumns.stream()
                 .filter(column ->
                         options.intactCategories() == null && CategoryLists.isStringColumn(getName(column), catalog))
                 .filter(column ->
@@ -99,7 +99,7 @@ final class XgboostColumns {
                                         + " has %.300s. Train with a later version, or confirm that every list is right")
                                 .formatted(getName(column), getStrings(column)),
                         List.of(ImportOptions.INTACT_CATEGORIES)));
-        return Stream.of(missingList, numberTexts, doubtfulList)
+        return Stream.of(missingList, numberTexts, ambiguousList)
                 .flatMap(Optional::stream)
                 .toList();
     }

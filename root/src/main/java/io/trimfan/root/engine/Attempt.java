@@ -89,7 +89,7 @@ final class Attempt implements AttemptListener {
         return requireNonNull(latestFrame);
     }
 
-    void abandon() {
+    void abandonFrames() {
         if (isAwaitingAnswer()) {
             connection.abandonAttempt(this);
         }

@@ -144,7 +144,7 @@ final class PartitionCall implements Attempt.Listener {
 
     void abandonAttempts() {
         done = true;
-        attempts.forEach(Attempt::abandon);
+        attempts.forEach(Attempt::abandonFrames);
     }
 
     @Override

@@ -50,7 +50,7 @@ class RowCacheFeedTest {
     @Test
     void rowExpires29SecondsAfterTheLastProof() {
         loadRows(1000, 1);
-        prove(0, 600_000);
+        applyProof(0, 600_000);
 
         assertThat(lookUpRows(620_000, 1).getMissCount()).isZero();
         assertThat(fetches).isEmpty();
@@ -61,11 +61,11 @@ class RowCacheFeedTest {
     @Test
     void proofsAfterAGapApplyOnlyToRowsFetchedAfterIt() {
         loadRows(1000, 1);
-        prove(0, 100_000);
+        applyProof(0, 100_000);
         loadRows(100_500, 2);
         loadRows(101_000, 3);
         for (long millis = 101_000; millis < 120_000; millis += 1000) {
-            prove(millis, millis + 500);
+            applyProof(millis, millis + 500);
         }
 
         assertThat(lookUpRows(128_999, 1).getMissCount()).isZero();
@@ -76,9 +76,9 @@ class RowCacheFeedTest {
     @Test
     void lateProofClosesAGap() {
         loadRows(1000, 1);
-        prove(0, 10_000);
-        prove(12_000, 100_000);
-        prove(9000, 13_000);
+        applyProof(0, 10_000);
+        applyProof(12_000, 100_000);
+        applyProof(9000, 13_000);
 
         assertThat(lookUpRows(100_000, 1).getMissCount()).isZero();
     }
@@ -101,9 +101,9 @@ class RowCacheFeedTest {
     @Test
     void changedRowIsUsedOnlyBrieflyAfterTheLastProofBeforeItsChange() {
         loadRows(1000, 1);
-        prove(0, 100_000);
+        applyProof(0, 100_000);
         reportChanges(100_500, 1);
-        prove(100_000, 101_500);
+        applyProof(100_000, 101_500);
 
         assertThat(lookUpRows(101_799, 1).getMissCount()).isZero();
         RowLookup lookup = lookUpRows(101_800, 1);
@@ -141,7 +141,7 @@ class RowCacheFeedTest {
         lookUpRows(1000, 1);
         reportChanges(1001, 1);
         completeFetches(7);
-        prove(0, 3000);
+        applyProof(0, 3000);
 
         assertThat(lookUpRows(3000, 1).getMissCount()).isOne();
     }
@@ -150,11 +150,11 @@ class RowCacheFeedTest {
     void absenceLastsUntilTheEntityIsWritten() {
         lookUpRows(1000, 1);
         fetches.removeLast().result.complete(new Row[1]);
-        prove(0, 100_000);
+        applyProof(0, 100_000);
         assertThat(lookUpRows(100_500, 1).getMissCount()).isZero();
 
         reportChanges(100_600, 1);
-        prove(100_000, 101_000);
+        applyProof(100_000, 101_000);
         assertThat(lookUpRows(101_000, 1).getMissCount()).isOne();
     }
 
@@ -163,7 +163,7 @@ class RowCacheFeedTest {
         lookUpRows(1000, 2);
         scheduler.advanceToMillis(2000);
         completeFetches(7);
-        prove(0, 30_000);
+        applyProof(0, 30_000);
 
         assertThat(lookUpRows(30_000, 2).getMissCount()).isOne();
     }
@@ -176,7 +176,7 @@ class RowCacheFeedTest {
             reportChanges(millis, 1);
             completeFetches(millis);
             if (millis % 500 == 0) {
-                prove(millis - 500, millis);
+                applyProof(millis - 500, millis);
             }
             RowLookup lookup = lookUpRows(millis, 1);
             assertThat(lookup.getMissCount()).isZero();
@@ -190,7 +190,7 @@ class RowCacheFeedTest {
     void onlyRowsThatWereUsedAgainAreRefreshedBeforeTheirNextUse() {
         loadRows(1000, 1, 2);
         lookUpRows(5000, 1);
-        prove(0, 10_000);
+        applyProof(0, 10_000);
         reportChanges(10_000, 1, 2, 3);
         scheduler.advanceToMillis(10_400);
         assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(1L));
@@ -206,7 +206,7 @@ class RowCacheFeedTest {
         long[] ids = LongStream.range(0, 20_000).toArray();
         loadRows(1000, ids);
         loadRows(5000, ids);
-        prove(0, 10_000);
+        applyProof(0, 10_000);
         reportChanges(10_000, ids);
         lookUpRows(10_000, 19_999);
         for (long millis = 10_000; millis < 20_000; millis += 10) {
@@ -233,7 +233,7 @@ class RowCacheFeedTest {
         cache.onChanges(Scope.CANDIDATE, ids);
     }
 
-    private void prove(long fromMillis, long toMillis) {
+    private void applyProof(long fromMillis, long toMillis) {
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             cache.onProof(shard, MILLISECONDS.toNanos(fromMillis), MILLISECONDS.toNanos(toMillis));
         }

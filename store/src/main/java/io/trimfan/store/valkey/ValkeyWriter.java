@@ -111,7 +111,7 @@ record ValkeyWriter(
             if (server.hasTimedOut()) {
                 throw server.createFailure(
                         ("replicated a write to %d of %d replicas within %d s; check its replicas, and run"
-                                        + " 'trimfan admin forget-store-replicas' if one is gone for good")
+                                        + " 'trimfan admin forget-store-replicas' if one is permanently lost")
                                 .formatted(acknowledgedCount, replicaCount, WriteConnection.TIMEOUT.toSeconds()));
             }
         }

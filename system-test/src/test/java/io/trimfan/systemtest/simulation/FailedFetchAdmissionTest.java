@@ -24,7 +24,7 @@ class FailedFetchAdmissionTest {
 
     @BeforeEach
     void stallStore() {
-        cluster.forEachProcess(process -> process.hasStragglers = false);
+        cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
         cluster.store.stalled = true;
     }
 

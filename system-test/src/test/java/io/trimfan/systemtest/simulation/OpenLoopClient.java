@@ -40,7 +40,7 @@ final class OpenLoopClient {
             cluster.startLeaf("p" + index + "-0");
             cluster.startLeaf("p" + index + "-1");
         }
-        cluster.forEachProcess(process -> process.hasStragglers = false);
+        cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
         cluster.events.advanceMillis(1000);
         uplink = new SimulatedUplink(cluster.events, discipline);
         cluster.roots.getFirst().process().uplink = uplink;

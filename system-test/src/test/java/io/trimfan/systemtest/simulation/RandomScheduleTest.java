@@ -206,14 +206,14 @@ class RandomScheduleTest {
 
         // A window this short cannot average out a saved-up hedge or trial of row reuse, so it gives cause for neither.
         cluster.hasLargeRequests = false;
-        cluster.forEachProcess(process -> process.hasStragglers = false);
+        cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
         checkVersionsAndBytes(cluster, 200);
     }
 
     /** Checks promise 4 with stragglers and row reuse, on whatever budgets and caches the schedule has left. */
     private static void checkSteadyState(SimulatedCluster cluster) {
         cluster.hasLargeRequests = true;
-        cluster.forEachProcess(process -> process.hasStragglers = true);
+        cluster.forEachProcess(process -> process.hasLatencyOutliers = true);
         checkVersionsAndBytes(cluster, 30_000);
     }
 

@@ -122,7 +122,7 @@ class ReuseByteBoundTest {
         SimulatedCluster cluster = fixture.cluster;
         Map<String, Double> requiredBytes = new HashMap<>();
         // A hedge's answer would be counted for another leaf than the one that the request was first routed to.
-        cluster.forEachProcess(process -> process.hasStragglers = false);
+        cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
         cluster.requestFactory = timeout -> new CheckedRequest(cluster, timeout, candidateIds.get(), List.of(), false);
         cluster.resultObserver = (request, result) -> request.computeRequiredBytes(result)
                 .forEach((leafId, bytes) -> requiredBytes.merge(leafId, bytes, Double::sum));

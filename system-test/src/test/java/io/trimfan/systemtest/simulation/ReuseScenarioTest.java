@@ -205,7 +205,7 @@ class ReuseScenarioTest {
         fixture = new ReuseFixture(1, CANDIDATE_COUNT, rootCacheBytes, leafCacheBytes);
         cluster = fixture.cluster;
         fixture.deployVersions(_ -> true);
-        cluster.forEachProcess(process -> process.hasStragglers = false);
+        cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
         runCompleteTraffic(6000);
     }
 

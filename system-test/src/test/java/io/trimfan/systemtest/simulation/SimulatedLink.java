@@ -66,7 +66,7 @@ final class SimulatedLink implements Link {
             lastDeliveryNanos = Math.max(lastDeliveryNanos, process.consumeFrameCpu(scoringNanos));
         }
         if (!closed) {
-            Runnable delivery = () -> deliver(() -> peer.receiveFrame(bytes, corrupt));
+            Runnable delivery = () -> scheduleDelivery(() -> peer.receiveFrame(bytes, corrupt));
             if (process.uplink == null) {
                 delivery.run();
             } else {
@@ -118,7 +118,7 @@ final class SimulatedLink implements Link {
             closed = true;
             process.links.remove(this);
             process.execute(() -> listener.onClose(cause));
-            deliver(peer::close);
+            scheduleDelivery(peer::close);
         }
     }
 
@@ -143,8 +143,8 @@ final class SimulatedLink implements Link {
         }
     }
 
-    private void deliver(Runnable action) {
-        long latencyNanos = process.hasStragglers && random.nextInt(200) == 0
+    private void scheduleDelivery(Runnable action) {
+        long latencyNanos = process.hasLatencyOutliers && random.nextInt(200) == 0
                 ? random.nextLong(15_000_000)
                 : random.nextLong(50_000, 1_000_000);
         long sendNanos =

@@ -32,7 +32,7 @@ final class SimulatedProcess implements Scheduler {
     boolean registryReachable = true;
     boolean crashed;
     /** Whether an occasional frame is delayed past the hedge delay. */
-    boolean hasStragglers = true;
+    boolean hasLatencyOutliers = true;
     /** Flips a bit in the next frame that the process sends. */
     boolean corruptNextFrame;
 

@@ -27,7 +27,7 @@ class WideFanOutTest {
             cluster.startLeaf(partition + "-0");
             cluster.startLeaf(partition + "-1");
         }
-        cluster.forEachProcess(process -> process.hasStragglers = false);
+        cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
         cluster.events.advanceMillis(1000);
         cluster.runTraffic(2000);
     }

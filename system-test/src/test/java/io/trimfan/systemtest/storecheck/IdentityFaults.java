@@ -19,18 +19,18 @@ final class IdentityFaults {
     static void replaceVoter(FaultContext context) {
         StoreNode voter = context.drawElement(context.listVotersExcept());
         StoreNode listener = context.getStore().getListener(context.shard());
-        boolean isDead = context.random().nextBoolean();
+        boolean isKilled = context.random().nextBoolean();
         String description =
-                "%s %s by %s".formatted(isDead ? "dead" : "running", context.describeNode(voter), listener);
+                "%s %s by %s".formatted(isKilled ? "dead" : "running", context.describeNode(voter), listener);
         context.injectFault(Severity.SINGLE, description, () -> {
-            if (isDead) {
+            if (isKilled) {
                 voter.process().kill();
             }
             context.cluster()
                     .access()
                     .runCommand("admin replace-store-voter --old %d --new %d".formatted(voter.id(), listener.id()));
             context.getStore().recordReplacement(voter, listener);
-            if (isDead) {
+            if (isKilled) {
                 voter.process().start();
             }
             Threads.waitUntil(voter.process()::hasExited, REFUSAL_TIMEOUT);

@@ -16,9 +16,10 @@ final class ProcessFaults {
     }
 
     static void killMajority(FaultContext context) {
-        StoreNode survivor = context.drawElement(context.listVotersExcept());
-        context.injectFault(Severity.MAJORITY, "all voters but " + context.describeNode(survivor), () -> {
-            context.listVotersExcept(survivor).forEach(node -> node.process().kill());
+        StoreNode remainingVoter = context.drawElement(context.listVotersExcept());
+        context.injectFault(Severity.MAJORITY, "all voters but " + context.describeNode(remainingVoter), () -> {
+            context.listVotersExcept(remainingVoter)
+                    .forEach(node -> node.process().kill());
             context.statusCheck()
                     .expectNoMajority(context.getStore().listNodes(context.shard()), context.sleepBetween(0, 6));
         });
