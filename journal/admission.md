@@ -55,6 +55,10 @@ With uploads as a stage, a client whose bodies came 200 ms after their headers m
 requests. Now it refuses none. A request counts from the end of its upload until its response is encoded, so a busy API thread shows
 as a growing response latency. That replacement has a unit test, but was not measured on a root that is short of CPU.
 
+On 4 cores that the driver and other work shared, a step to 1,000 requests per second later completed nothing for 5 s and refused 3%. By
+the code, such a root ignores its slow uploads, and takes no response latency from incomplete responses. The wait to encode a response is now a
+wait for the root's own threads, whatever the outcome. That run was not repeated.
+
 ## Recorded delays
 
 `RecordedDelays` replays 30 s of a probe on virtual machines: a root of 4 cores sent 25 kB every 10 ms to each of 80 leaves on 40

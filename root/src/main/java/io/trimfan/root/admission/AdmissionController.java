@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses the excess under overload, so that the other requests finish in time. Thread-safe.
  *
- * <p>A {@link QueueMonitor} watches each stage: the root's workers, the store, each partition and whole responses. Overload
+ * <p>A {@link QueueMonitor} watches each stage: the root's threads, the store, each partition and whole responses. Overload
  * begins when a stage has a standing queue, which makes it a bottleneck. A {@link LinkBacklog} refuses independently of that.
  *
  * <p>Under overload, a limit applies to the total cost of the requests in progress. By Little's law, changing it by the
@@ -128,14 +128,20 @@ public final class AdmissionController {
         activeCost -= share.cost();
     }
 
-    /** A request that is not {@code complete} may have waited for a timeout, which says nothing about queues. */
-    synchronized void finishRequest(RequestPermit.Share share, long workerWaitNanos, boolean complete) {
+    /**
+     * A request that is not {@code complete} may have waited for a timeout, which says nothing about queues.
+     *
+     * @param encodingNanos the time from the end of scoring until an API thread had encoded the response
+     */
+    synchronized void finishRequest(
+            RequestPermit.Share share, long workerWaitNanos, long encodingNanos, boolean complete) {
         long nowNanos = getNanoTime();
         cancelRequest(share);
-        if (share.hasSlowUpload()) {
+        // An API thread that is short of CPU reads bodies late too, so then the upload's time was not the client's.
+        if (share.hasSlowUpload() && encodingNanos < share.timeoutNanos() / 4) {
             return;
         }
-        workerQueue.recordLatency(WORKER_WAITS_PER_REQUEST * workerWaitNanos);
+        workerQueue.recordLatency(Math.max(WORKER_WAITS_PER_REQUEST * workerWaitNanos, encodingNanos));
         if (complete) {
             responseQueue.recordLatency(nowNanos - share.startNanos());
         }

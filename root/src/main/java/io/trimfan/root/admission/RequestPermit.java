@@ -11,6 +11,7 @@ import io.trimfan.root.admission.MemoryBudget.Reservation;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.RecentRowSize;
 import io.trimfan.root.scoring.ScoreQuery;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One request's share of the concurrency limit and of the memory, from {@link #start} until its release. Thread-safe. */
@@ -53,6 +54,9 @@ public final class RequestPermit implements Permit {
 
     @GuardedBy("this")
     private long maxWorkerWaitNanos;
+
+    @GuardedBy("this")
+    private OptionalLong scoredNanos = OptionalLong.empty();
 
     RequestPermit(AdmissionController controller, RowMemory rowMemory) {
         this.controller = controller;
@@ -124,6 +128,7 @@ public final class RequestPermit implements Permit {
     /** Ends the engine's use of the permit. {@code complete} tells that the store and every partition answered in time. */
     public synchronized void finishScoring(boolean complete) {
         isComplete = complete;
+        scoredNanos = OptionalLong.of(controller.getNanoTime());
         if (!isReleasedByCaller) {
             release();
         }
@@ -133,7 +138,8 @@ public final class RequestPermit implements Permit {
     public synchronized void release() {
         if (share != null) {
             share.memory.close();
-            controller.finishRequest(share, maxWorkerWaitNanos, isComplete);
+            long nowNanos = controller.getNanoTime();
+            controller.finishRequest(share, maxWorkerWaitNanos, nowNanos - scoredNanos.orElse(nowNanos), isComplete);
             share = null;
         }
     }

@@ -143,6 +143,25 @@ class AdmissionControllerTest {
         assertThat(timelyCount).isGreaterThan(2 * CAPACITY_PER_SECOND * 9 / 10);
     }
 
+    /** Every body is read after its deadline, so no response is complete, and each waits 100 ms to be encoded. */
+    @Test
+    void apiThreadThatIsShortOfCpuIsOverload() {
+        for (int step = 0; step < 5 && !controller.isOverloaded(); step++) {
+            List<RequestPermit> permits =
+                    Stream.generate(controller::tryAdmit).limit(10).toList();
+            nowNanos += TIMEOUT_NANOS;
+            for (RequestPermit permit : permits) {
+                permit.acceptBody();
+                permit.start(QUERY, 40, Catalog.EMPTY);
+                permit.finishScoring(false);
+            }
+            nowNanos += MILLISECONDS.toNanos(100);
+            permits.forEach(RequestPermit::release);
+        }
+
+        assertThat(controller.isOverloaded()).isTrue();
+    }
+
     @Test
     void fewLateAnswersOfAFailingPartitionAreNotOverload() {
         for (int latencyMillis : new int[] {1, 75, 150, 200, 290}) {
