@@ -107,3 +107,6 @@ The store check found a listener that could never join, after another had died w
 when the joining member responds or the leader has no event for 900 ms, and the empty entry every 500 ms prevents the second. So one
 dead listener blocked every change of the members, including the replacement of a voter, until the leader changed. The leader now
 triggers that check itself.
+A listener that had joined and then died held up the next one too, for over 30 s: Ratis waits for every listener, and refused its removal
+meanwhile. A join now first drops the listeners that have been silent for 2 s. That must be a change of its own, since Ratis also waits
+for a listener that the same change removes.

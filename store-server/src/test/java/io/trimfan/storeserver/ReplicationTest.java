@@ -17,6 +17,7 @@ import io.trimfan.storeserver.state.ShardReplica.Commit;
 import io.trimfan.storeserver.state.ShardReplica.Scan;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +127,23 @@ final class ReplicationTest {
         store.startNodes(5);
 
         store.awaitStatus(5, status -> status.writable() && status.role() == RaftRole.LISTENER);
+    }
+
+    @Test
+    void aListenerThatIsDownDoesNotBlockTheNext() throws Exception {
+        store.startAll();
+        store.startNodes(4);
+        store.awaitStatus(1, status -> status.members().size() == 4);
+        store.stopNodes(4);
+        Thread.sleep(Duration.ofSeconds(3));
+
+        store.startNodes(5);
+
+        // Ratis would wait for node 4 until 30 s after its last response.
+        await().atMost(Duration.ofSeconds(25))
+                .untilAsserted(() -> assertThat(store.getStatus(1).members())
+                        .extracting(StoreMember::id)
+                        .containsExactly(1, 2, 3, 5));
     }
 
     private void replaceVoter(int oldId, int newId) {

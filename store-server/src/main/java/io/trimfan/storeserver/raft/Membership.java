@@ -31,8 +31,11 @@ public final class Membership {
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LISTENER_TIMEOUT = Duration.ofSeconds(20);
 
-    /** A node that has responded within this time, and lacks at most {@link #MAX_VOTER_LAG} entries, can take over. */
-    private static final Duration MAX_VOTER_SILENCE = Duration.ofSeconds(2);
+    /**
+     * A listener that is silent for longer cannot become a voter. It is also dropped before another joins, because Ratis
+     * would wait for it.
+     */
+    private static final Duration MAX_SILENCE = Duration.ofSeconds(2);
 
     private static final int MAX_VOTER_LAG = 1000;
 
@@ -89,9 +92,13 @@ public final class Membership {
             throw new TrimfanException(
                     Code.RESOURCE_EXHAUSTED, "the shard has its limit of %d listeners", MAX_LISTENER_COUNT);
         }
+        List<StoreMember> remaining = excludeListeners(members, MAX_SILENCE);
+        if (remaining.size() < members.size()) {
+            replaceMembers(members, remaining);
+        }
         replaceMembers(
-                members,
-                Stream.concat(members.stream(), Stream.of(listener.withVoter(false)))
+                remaining,
+                Stream.concat(remaining.stream(), Stream.of(listener.withVoter(false)))
                         .toList());
     }
 
@@ -121,24 +128,29 @@ public final class Membership {
     private boolean isCaughtUp(int nodeId) {
         return sender.getFollowers().stream()
                 .anyMatch(follower -> ShardPeers.toNodeId(follower.getId()) == nodeId
-                        && follower.getLastRpcResponseTime().elapsedTimeMs() < MAX_VOTER_SILENCE.toMillis()
+                        && follower.getLastRpcResponseTime().elapsedTimeMs() < MAX_SILENCE.toMillis()
                         && follower.getMatchIndex() + MAX_VOTER_LAG
                                 >= division.getRaftLog().getLastCommittedIndex());
     }
 
     /** Never blocks, and does nothing unless this node is the leader. */
     void removeUnresponsiveListeners() {
-        Set<Integer> unresponsiveIds = sender.getFollowers().stream()
-                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() > LISTENER_TIMEOUT.toMillis())
-                .map(follower -> ShardPeers.toNodeId(follower.getId()))
-                .collect(Collectors.toSet());
         List<StoreMember> members = listMembers();
-        List<StoreMember> remaining = members.stream()
-                .filter(member -> member.voter() || !unresponsiveIds.contains(member.id()))
-                .toList();
+        List<StoreMember> remaining = excludeListeners(members, LISTENER_TIMEOUT);
         if (remaining.size() < members.size()) {
             removalExecutor.execute(() -> replaceMembers(members, remaining));
         }
+    }
+
+    /** Returns {@code members} without the listeners that have not responded for {@code timeout}. */
+    private List<StoreMember> excludeListeners(List<StoreMember> members, Duration timeout) {
+        Set<Integer> unresponsiveIds = sender.getFollowers().stream()
+                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() > timeout.toMillis())
+                .map(follower -> ShardPeers.toNodeId(follower.getId()))
+                .collect(Collectors.toSet());
+        return members.stream()
+                .filter(member -> member.voter() || !unresponsiveIds.contains(member.id()))
+                .toList();
     }
 
     private void replaceMembers(List<StoreMember> expected, List<StoreMember> members) {
