@@ -44,3 +44,12 @@ full record's revision, with different content.
 - A leaf scored every untrimmed payload with its active version, so a root with `--trimming off`, or a second resend, would have left
   the user's version. The frame's version now applies to those too.
 - A leaf dropped its standby version at once. For a canary it now drains for 1 s like an active version, so a rollback rejects no frame.
+- A root that heard of a promotion before a leaf did sent the selected users to that leaf's active version, which was still the old one.
+  The gap is a few milliseconds, and was first thought harmless. The promise check saw it once in 24,551 responses. A root now names the
+  leaf's standby version whenever it knows that version to be stable.
+
+## A mixed cluster
+
+A local cluster of 0.1 was upgraded node by node under load, with a canary by leaf, and then one by user while a root and a leaf were still
+old. No request to a running root failed. The new root kept every user on one version, and the old root served the stable one. The old nodes
+restarted from the new records, and the old CLI started and rolled back a canary on the upgraded cluster.

@@ -46,6 +46,23 @@ Both latency checks passed the larger model. At a small share it causes no queue
 So a reply now carries the leaf's scoring time, in 4 bytes. The limit of 2 lies between an identical canary, up to 1.3 times slower,
 probably because it is used less often, and 5 times the trees, which cost only 2.4 times the time at 900 candidates.
 
+## Cost
+
+A loop on one thread of a busy machine recorded requests of 40 calls with 900 scores each. CPU time per request, over three rounds:
+
+| Work | µs |
+| --- | ---: |
+| Assignment, without a canary | 0.1 to 0.2 |
+| All per-version meters, with the new histograms | 10 to 14 |
+| Assignment and recording, with canaries by leaf on all 14 models | 62 to 121 |
+| The same, by user | 78 to 103 |
+
+A request of the main job takes 5.5 ms on its root and 23 ms on the leaves, so that is at most 2.2% of the root's time and 0.4% of the
+total, with every model in a canary. The main job's goodput was not measured with and without it.
+
+With scores of both signs and widely spread times, one root's report of one canary is 313 kB of JSON, and its analysis takes 8 to 17 ms.
+From 150 roots that would be 47 MB for each verdict, which has not been tried. Coarser bins or a binary form would reduce it.
+
 ## Other decisions
 
 - A call counts for the version of its first attempt. Counting replies would drop exactly the slow ones, which lose to a hedge.

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.zookeeper.Op;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,7 @@ class RegistryClientTest {
     void nodeIgnoresEmptyRegistryAndFollowsRestoredBackup(@TempDir Path directory) throws IOException {
         RegistryClient admin = REGISTRY.createCluster();
         Path backup = directory.resolve("backup.zip");
+        new RolloutAdmin(admin).changeThresholds("click", Map.of("min_requests", 7.0), false);
         new RecoveryAdmin(admin).createBackup(backup);
         new RolloutAdmin(admin).deployModel("click", "2", List.of(), createRequest());
         RegistryClient leaf = REGISTRY.connectClient();
@@ -131,6 +133,7 @@ class RegistryClientTest {
                 leaf.isConnected() && getLatestDeployment().stableVersion().equals("1"));
         assertThat(states).allMatch(state -> state.deployments().containsKey("click"));
         assertThat(getLatestDeployment().revision()).isGreaterThan(lostRevision);
+        assertThat(getLatestDeployment().thresholds()).containsEntry("min_requests", 7.0);
         assertThat(leaf.fetchArtifact("click", "2").content())
                 .isEqualTo(createArtifact("2").content());
     }

@@ -58,9 +58,10 @@ final class AutomaticRollout {
                         Stream.of(canary.percent()), steps.stream().filter(percent -> percent > canary.percent()))
                 .toList();
         for (double percent : remainingSteps) {
-            Canary raised = Canary.selectUsers(canary.version(), percent, canary.mode());
-            var _ = admin.updateCanary(model, canary, deployment -> deployment.startCanary(raised, requests.get()));
-            progress.printf("Version %s serves %s%% of users.%n", canary.version(), percent);
+            Deployment raised = admin.updateCanary(model, canary, deployment -> raiseShare(deployment, percent));
+            progress.printf(
+                    "Version %s serves %s%% of users.%n",
+                    canary.version(), requireNonNull(raised.canary()).percent());
             CanaryAnalysis result = waitForVerdict(policy, percent == remainingSteps.getLast());
             result.warnings().forEach(warning -> progress.println("Warning: " + warning));
             progress.printf(
@@ -71,6 +72,13 @@ final class AutomaticRollout {
             }
         }
         return admin.updateCanary(model, canary, deployment -> deployment.promoteCanary(requests.get()));
+    }
+
+    /** Keeps a larger share that someone has set meanwhile. */
+    private Deployment raiseShare(Deployment deployment, double percent) {
+        return requireNonNull(deployment.canary()).percent() >= percent
+                ? deployment
+                : deployment.startCanary(Canary.selectUsers(canary.version(), percent, canary.mode()), requests.get());
     }
 
     private CanaryAnalysis waitForVerdict(StepPolicy policy, boolean isLastStep) {

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * than chance.
  *
  * @param reasons why the verdict is not a pass
+ * @param objections those of the reasons that do not come from the traffic
  * @param meanScoreDifference the mean absolute difference between paired scores, or null without pairs
  */
 public record Analysis(
         Verdict verdict,
         List<String> reasons,
+        List<String> objections,
         List<Check> checks,
         Traffic stable,
         Traffic canary,
@@ -60,6 +62,7 @@ public record Analysis(
         return new Analysis(
                 verdict,
                 reasons,
+                List.of(),
                 checks,
                 Traffic.of(jackknife.getTotal().stable()),
                 Traffic.of(canary),
@@ -72,6 +75,7 @@ public record Analysis(
         return new Analysis(
                 verdict == Verdict.FAIL ? Verdict.FAIL : Verdict.INCONCLUSIVE,
                 Stream.concat(reasons.stream(), Stream.of(reason)).toList(),
+                Stream.concat(objections.stream(), Stream.of(reason)).toList(),
                 checks,
                 stable,
                 canary,

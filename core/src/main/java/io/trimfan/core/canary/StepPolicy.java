@@ -35,7 +35,7 @@ public record StepPolicy(Duration minDuration, Duration timeout, double minReque
         }
         boolean isAcceptable = isLastStep
                 ? current.verdict() == Verdict.PASS
-                : current.checks().stream().allMatch(StepPolicy::isPromising);
+                : current.objections().isEmpty() && current.checks().stream().allMatch(StepPolicy::isPromising);
         if (isAcceptable && current.canary().requestCount() - initial.canary().requestCount() >= minRequestCount) {
             return Decision.ADVANCE;
         }

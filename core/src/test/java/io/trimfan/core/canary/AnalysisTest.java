@@ -72,6 +72,8 @@ class AnalysisTest {
                 .isEqualTo(Decision.WAIT);
         assertThat(policy.decideStep(EMPTY, fewUsers, Duration.ofSeconds(10), false))
                 .isEqualTo(Decision.ADVANCE);
+        assertThat(policy.decideStep(EMPTY, passed.addObjection("a leaf is loading"), Duration.ofSeconds(10), false))
+                .isEqualTo(Decision.WAIT);
         assertThat(policy.decideStep(EMPTY, fewUsers, Duration.ofSeconds(60), true))
                 .isEqualTo(Decision.STOP);
         assertThat(policy.decideStep(

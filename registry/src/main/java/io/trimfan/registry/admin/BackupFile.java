@@ -7,6 +7,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.DeploymentVersion1;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.registry.storage.BlobStore;
@@ -34,6 +35,7 @@ final class BackupFile implements Closeable {
 
     private static final String INDEX = PREFIX + "index.json";
     private static final String CATALOG = PREFIX + "catalog.json";
+    private static final String DEPLOYMENTS = PREFIX + "deployments-v2.json";
     private static final String VERIFICATIONS = PREFIX + "verifications.json";
     private static final String ARTIFACT = "artifact";
     private static final String SIGNATURE = "signature.json";
@@ -44,6 +46,23 @@ final class BackupFile implements Closeable {
             Topology topology,
             List<Deployment> deployments,
             List<ModelManifest> manifests) {}
+
+    /** The stored index. Release 0.1 reads only this, and refuses unknown keys. */
+    private record IndexVersion1(
+            ClusterRecord cluster,
+            List<String> retiredFeatures,
+            Topology topology,
+            List<DeploymentVersion1> deployments,
+            List<ModelManifest> manifests) {
+        static IndexVersion1 of(Index index) {
+            return new IndexVersion1(
+                    index.cluster,
+                    index.retiredFeatures,
+                    index.topology,
+                    index.deployments.stream().map(DeploymentVersion1::of).toList(),
+                    index.manifests);
+        }
+    }
 
     private final ZipFile archive;
 
@@ -66,7 +85,8 @@ final class BackupFile implements Closeable {
         Path temporaryFile = Files.createTempFile(directory, ".backup", ".tmp");
         try (FileOutputStream output = new FileOutputStream(temporaryFile.toFile());
                 ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(output))) {
-            writeEntry(zip, INDEX, Json.toBytes(index));
+            writeEntry(zip, INDEX, Json.toBytes(IndexVersion1.of(index)));
+            writeEntry(zip, DEPLOYMENTS, Json.toBytes(index.deployments()));
             writeEntry(zip, VERIFICATIONS, Json.toBytes(verifications));
             writeEntry(zip, CATALOG, catalog.toJson());
             for (ModelManifest manifest : index.manifests()) {
@@ -95,7 +115,12 @@ final class BackupFile implements Closeable {
     }
 
     Index readIndex() throws IOException {
-        return Json.parse(readEntry(INDEX), Index.class, INDEX);
+        Index index = Json.parse(readEntry(INDEX), Index.class, INDEX);
+        if (archive.getEntry(DEPLOYMENTS) == null) {
+            return index;
+        }
+        List<Deployment> deployments = List.of(Json.parse(readEntry(DEPLOYMENTS), Deployment[].class, DEPLOYMENTS));
+        return new Index(index.cluster, index.retiredFeatures, index.topology, deployments, index.manifests);
     }
 
     /** A backup from release 0.1 has none. */

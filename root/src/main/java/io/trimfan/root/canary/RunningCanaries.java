@@ -1,5 +1,7 @@
 package io.trimfan.root.canary;
 
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.trimfan.core.canary.CanaryReport;
@@ -11,6 +13,7 @@ import java.util.Map;
 /** The canaries that a root knows of. Thread-safe: the request path reads an immutable map without a lock. */
 public final class RunningCanaries {
     private volatile Map<String, RunningCanary> canaryByModel = Map.of();
+    private volatile Map<String, String> stableVersionByModel = Map.of();
 
     public synchronized void updateDeployments(List<Deployment> deployments) {
         ImmutableMap.Builder<String, RunningCanary> updated = ImmutableMap.builder();
@@ -23,6 +26,9 @@ public final class RunningCanaries {
                                 model, deployment.stableVersion(), deployment.canary(), canaryByModel.get(model)));
             }
         }
+        // In this order, a request that no longer sees a promoted canary sees it as stable.
+        stableVersionByModel =
+                deployments.stream().collect(toUnmodifiableMap(Deployment::model, Deployment::stableVersion));
         canaryByModel = updated.buildOrThrow();
     }
 
@@ -33,6 +39,10 @@ public final class RunningCanaries {
                 ? Map.of()
                 : new HashMap<>(
                         Maps.transformValues(canaries, canary -> new CanaryAssignment(canary, userId, requestId)));
+    }
+
+    public boolean isStableVersion(String model, String version) {
+        return version.equals(stableVersionByModel.get(model));
     }
 
     public List<CanaryReport> createReports() {

@@ -1,7 +1,6 @@
 package io.trimfan.root.engine;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
-import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -47,12 +46,12 @@ record PartitionTarget(
                 .toList();
     }
 
-    /** Returns the user's version if the leaf of {@code connection}, which must be serving, has loaded it, and else the active one. */
+    /** Returns the user's version if the leaf of {@code connection}, which must be serving, has loaded it, and else its default one. */
     Announcement selectVersion(LeafConnection connection) {
         Announcement canaryVersion = connection.getCanaryVersion();
         return canaryVersion != null && canaryVersion.version().equals(getUserVersion())
                 ? canaryVersion
-                : requireNonNull(connection.getAnnouncement());
+                : connection.getDefaultVersion();
     }
 
     boolean isShadow() {

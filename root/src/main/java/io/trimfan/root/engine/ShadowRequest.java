@@ -31,7 +31,7 @@ final class ShadowRequest implements FanOut.Listener {
         long nowNanos = worker.scheduler().getNanoTime();
         // A slow response shows the load that other roots put on the leaves and the store.
         if (2 * latencyNanos > answered.timeoutNanos()
-                || context.admission().isOverloaded()
+                || !context.admission().allowsHedges()
                 || !worker.load().tryAddRequest(nowNanos)) {
             targets.forEach(target -> requireNonNull(target.canary()).recordSkippedCall());
             return;

@@ -103,6 +103,14 @@ public final class LeafConnection implements LinkListener {
         return standbyVersion;
     }
 
+    /** Returns the version for users outside a canary: the active one, unless the leaf has yet to activate a promoted canary. */
+    public Announcement getDefaultVersion() {
+        return canaryVersion != null
+                        && context.view().getCanaries().isStableVersion(canaryVersion.model(), canaryVersion.version())
+                ? canaryVersion
+                : requireNonNull(announcement);
+    }
+
     /** Returns the canary by user that the leaf has loaded, and scores when a frame names it. */
     public @Nullable Announcement getCanaryVersion() {
         return canaryVersion;
@@ -297,13 +305,21 @@ public final class LeafConnection implements LinkListener {
         }
     }
 
-    /** The root fetches no features for a standby version that only awaits a rollback. */
+    /**
+     * The root fetches no features for a standby version that only awaits a rollback. A promoted canary stays usable from the leaf's
+     * new deployment until its announcement, which is a later message.
+     */
     private void replaceStandby(@Nullable Announcement replacement) {
         standbyVersion = replacement;
         Announcement canary = replacement != null
                         && leafDeployment != null
                         && replacement.model().equals(leafDeployment.model())
-                        && replacement.version().equals(leafDeployment.findUserCanaryVersion())
+                        && replacement
+                                .version()
+                                .equals(
+                                        leafDeployment.canary() == null
+                                                ? leafDeployment.stableVersion()
+                                                : leafDeployment.findUserCanaryVersion())
                 ? replacement
                 : null;
         context.view().replaceSignature(getSignature(canaryVersion), getSignature(canary));

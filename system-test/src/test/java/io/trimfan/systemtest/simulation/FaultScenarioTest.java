@@ -399,4 +399,24 @@ class FaultScenarioTest {
                 .allMatch(CheckedRequest::isComplete)
                 .allMatch(result -> result.results().getLast().version().equals(stableVersion));
     }
+
+    @Test
+    void promotionNeverReturnsSelectedUserToOldVersion() {
+        cluster.canaryMode = Canary.Mode.USERS;
+        for (int round = 0; round < 10; round++) {
+            String version = cluster.startCanary("share", 100, false);
+            cluster.events.advanceMillis(2000);
+            cluster.results.clear();
+            cluster.registry.promoteCanary("share");
+            for (int millis = 0; millis < SimulatedRegistry.MAX_WATCH_DELAY_MILLIS; millis++) {
+                cluster.roots.forEach(root -> cluster.sendRequest(root, ScoreQuery.DEFAULT_TIMEOUT));
+                cluster.events.advanceMillis(1);
+            }
+            cluster.events.advanceMillis(200);
+
+            assertThat(cluster.results)
+                    .extracting(result -> result.results().getLast().version())
+                    .containsOnly(version);
+        }
+    }
 }
