@@ -26,4 +26,4 @@ The new figures are in `/v1/overview`, because released commands parse `/v1/stat
 ## Browser tests
 
 `--dump-dom` cannot type a token or watch a page change. Selenium needs a driver that matches the browser, and Playwright bundles Node.js.
-The tests instead send six DevTools commands over the JDK's WebSocket client.
+The tests instead send seven DevTools commands over the JDK's WebSocket client.
