@@ -3,12 +3,16 @@ package io.trimfan.storeserver.wire;
 import com.google.common.net.HostAndPort;
 import io.trimfan.node.Credentials;
 import io.trimfan.storeserver.state.ShardReplica;
+import io.trimfan.transport.netty.CongestionControl;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
 
 /** Serves a shard replica to roots and commands. */
 public final class StoreServer implements AutoCloseable {
     private static final int MAX_EVENT_LOOP_COUNT = 4;
+
+    /** Answers to fetches are bursts. Every Linux kernel has this algorithm, and permits it to any process. */
+    private static final CongestionControl CONGESTION_CONTROL = new CongestionControl("reno");
 
     private final EventLoops eventLoops;
     private final ReadScheduler reads;
@@ -23,11 +27,10 @@ public final class StoreServer implements AutoCloseable {
                 Math.clamp(2L * coreCount, 4, 16),
                 eventLoops.getSchedulers().getFirst().eventLoop());
         try {
-            port = LinkServer.bindSocket(
-                    eventLoops,
-                    address,
-                    credentials.getTls(),
-                    channel -> ClientSession.install(channel, credentials, replica, reads));
+            port = LinkServer.bindSocket(eventLoops, address, credentials.getTls(), channel -> {
+                CONGESTION_CONTROL.applyTo(channel);
+                ClientSession.install(channel, credentials, replica, reads);
+            });
         } catch (RuntimeException e) {
             close();
             throw e;
