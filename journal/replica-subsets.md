@@ -41,4 +41,6 @@ removes that tail.
 
 On separate machines, all the loss of one warm run came in the second after a canary or a promotion, when a leaf with a cold cache got half of
 its partition's calls at once, at ten times the usual size. A leaf's share now rises over 5 s. Its cost is multiplied, and it is not excluded,
-so a partition whose other replicas are busy still uses it. The gain was not measured.
+so a partition whose other replicas are busy still uses it. Each request draws before its fetch whether it avoids such leaves. With a draw
+after the fetch, every request would fetch the values that one cold leaf lacks: on separate machines that raised the rows read per candidate from
+0.07 to 0.19, and the fetch's p99 to 69 ms. The gain of slow start was not measured.

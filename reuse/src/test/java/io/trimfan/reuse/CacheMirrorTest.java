@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.AutoClose;
@@ -149,21 +150,29 @@ class CacheMirrorTest {
 
     @Test
     void valuesAreNeededUntilEveryActiveLeafHoldsTheRow() {
-        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 1)).isTrue();
+        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
+                .isTrue();
         root.sendUnknownRows(createRange(0, 10), SIGNATURE).applyAnswer();
-        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 1)).isFalse();
-        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 2)).isTrue();
+        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
+                .isFalse();
+        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 2))
+                .isTrue();
 
         root.mirrors.getMirror("p1", "other-leaf", SIGNATURE.getId(), 0);
-        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 1)).isFalse();
-        assertThat(root.mirrors.createFilter(List.of("p0", "p1")).isRowNeeded(3, 1))
+        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
+                .isFalse();
+        assertThat(root.mirrors.createFilter(List.of("p0", "p1"), Set.of()).isRowNeeded(3, 1))
                 .isTrue();
 
         root.mirrors.getMirror("p0", "cold-leaf", SIGNATURE.getId(), 0);
-        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 1)).isTrue();
+        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
+                .isTrue();
+        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of("cold-leaf")).isRowNeeded(3, 1))
+                .isFalse();
 
         root.mirrors.getMirror("p0", "leaf", SIGNATURE.getId(), SECONDS.toNanos(5));
-        assertThat(root.mirrors.createFilter(List.of("p0")).isRowNeeded(3, 1)).isFalse();
+        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
+                .isFalse();
     }
 
     @Test

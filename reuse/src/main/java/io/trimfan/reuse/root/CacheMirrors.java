@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.reuse.ReuseFormat;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +33,8 @@ public final class CacheMirrors {
 
     private record Key(String partition, String leafId, SignatureId signatureId) {}
 
+    private record ActiveMirror(String leafId, int bit) {}
+
     /** Tells which rows some leaves may lack. */
     public interface RowFilter {
         boolean isRowNeeded(long entityId, long revision);
@@ -41,8 +43,7 @@ public final class CacheMirrors {
     private final RowDirectory directory;
     private final Map<Key, CacheMirror> mirrors = new ConcurrentHashMap<>();
 
-    /** The bits of each partition's active mirrors. They are empty if one has no bit, and so may need any row. */
-    private volatile Map<String, BitSet> activeBitsByPartition = Map.of();
+    private volatile Map<String, List<ActiveMirror>> activeMirrorsByPartition = Map.of();
 
     // The lock guards the fields below. A bit is free, then in use, then released, then being swept, then free again.
     private final Lock lock = new ReentrantLock();
@@ -74,17 +75,23 @@ public final class CacheMirrors {
         }
     }
 
-    /** Selects the rows that any leaf of {@code partitions} that is getting requests may lack, so a hedge has its rows too. */
-    public RowFilter createFilter(List<String> partitions) {
-        Map<String, BitSet> bitsByPartition = activeBitsByPartition;
+    /**
+     * Selects the rows that any leaf of {@code partitions} that is getting requests may lack, so a hedge has its rows too.
+     *
+     * @param avoidedLeafIds the leaves that the request does not intend to use
+     */
+    public RowFilter createFilter(List<String> partitions, Set<String> avoidedLeafIds) {
+        Map<String, List<ActiveMirror>> mirrorsByPartition = activeMirrorsByPartition;
         BitSet bits = new BitSet(RowDirectory.BIT_COUNT);
         for (String partition : partitions) {
-            BitSet partitionBits = bitsByPartition.get(partition);
-            if (partitionBits != null) {
-                if (partitionBits.isEmpty()) {
+            for (ActiveMirror mirror : mirrorsByPartition.getOrDefault(partition, List.of())) {
+                if (avoidedLeafIds.contains(mirror.leafId)) {
+                    continue;
+                }
+                if (mirror.bit == CacheMirror.NO_BIT) {
                     return (_, _) -> true;
                 }
-                bits.or(partitionBits);
+                bits.set(mirror.bit);
             }
         }
         long[] mask = toMask(bits);
@@ -122,7 +129,7 @@ public final class CacheMirrors {
         }
         mirror.lastUseNanos = nowNanos;
         if (inactive) {
-            updateActiveBits(nowNanos);
+            updateActiveMirrors(nowNanos);
         }
         return mirror;
     }
@@ -145,7 +152,7 @@ public final class CacheMirrors {
                 iterator.remove();
             }
         }
-        updateActiveBits(nowNanos);
+        updateActiveMirrors(nowNanos);
     }
 
     private void releaseMirror(CacheMirror mirror) {
@@ -155,22 +162,16 @@ public final class CacheMirrors {
         }
     }
 
-    private void updateActiveBits(long nowNanos) {
-        Map<String, BitSet> bitsByPartition = new HashMap<>();
-        Set<String> unmirroredPartitions = new HashSet<>();
+    private void updateActiveMirrors(long nowNanos) {
+        Map<String, List<ActiveMirror>> mirrorsByPartition = new HashMap<>();
         mirrors.forEach((key, mirror) -> {
             if (isActive(mirror, nowNanos)) {
-                if (mirror.getBit() == CacheMirror.NO_BIT) {
-                    unmirroredPartitions.add(key.partition);
-                } else {
-                    bitsByPartition
-                            .computeIfAbsent(key.partition, _ -> new BitSet())
-                            .set(mirror.getBit());
-                }
+                mirrorsByPartition
+                        .computeIfAbsent(key.partition, _ -> new ArrayList<>())
+                        .add(new ActiveMirror(key.leafId, mirror.getBit()));
             }
         });
-        unmirroredPartitions.forEach(partition -> bitsByPartition.put(partition, new BitSet()));
-        activeBitsByPartition = bitsByPartition;
+        activeMirrorsByPartition = mirrorsByPartition;
     }
 
     private void sweepDirectory() {

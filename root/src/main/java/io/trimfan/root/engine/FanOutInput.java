@@ -8,6 +8,7 @@ import java.util.Set;
  *
  * @param groups the groups that the snapshot's rows were checked for
  * @param replicaSeed the random part of the choice of replicas, which is the same for all partitions
+ * @param avoidedLeafIds leaves in slow start, whose missing rows the fetch has left out
  * @param routedPartitions the partitions that got a frame of this request, also from an earlier fan-out
  */
 record FanOutInput(
@@ -17,6 +18,7 @@ record FanOutInput(
         long timeoutNanos,
         long responseDueNanos,
         long replicaSeed,
+        Set<String> avoidedLeafIds,
         Set<String> routedPartitions) {
     /** The share of the timeout that must be left for a request to start again with a new snapshot. */
     static final int RESTART_DIVISOR = 4;

@@ -255,8 +255,13 @@ final class PartitionCall implements Attempt.Listener {
         LeafConnection connection = target.getUserVersion() == null
                 ? null
                 : replicas.selectConnection(
-                        candidate -> isEligible(candidate) && target.hasUserVersion(candidate), seed, nowNanos);
-        return connection != null ? connection : replicas.selectConnection(this::isEligible, seed, nowNanos);
+                        candidate -> isEligible(candidate) && target.hasUserVersion(candidate),
+                        context.input().avoidedLeafIds(),
+                        seed,
+                        nowNanos);
+        return connection != null
+                ? connection
+                : replicas.selectConnection(this::isEligible, context.input().avoidedLeafIds(), seed, nowNanos);
     }
 
     /** A reuse frame's bytes were reserved when it was selected. */

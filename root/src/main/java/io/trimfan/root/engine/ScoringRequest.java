@@ -16,6 +16,7 @@ import io.trimfan.root.scoring.ScoreResult;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class ScoringRequest implements FanOut.Listener {
     private final long timeoutNanos;
     private final long responseDueNanos;
     private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
+    private final Set<String> avoidedLeafIds = new HashSet<>();
     private final Set<String> routedPartitions = new HashSet<>();
     private List<PartitionTarget> targets = List.of();
     private long requestId;
@@ -77,7 +79,21 @@ final class ScoringRequest implements FanOut.Listener {
                 context.view().getCanaries().assignRequest(query.userId(), requestId),
                 context.view().getTopology());
         fetchNanos = getNanoTime();
+        selectAvoidedLeaves();
         fetchSnapshot();
+    }
+
+    /** One draw applies to all partitions, so that few requests fetch the values that any cold leaf lacks. */
+    private void selectAvoidedLeaves() {
+        double minProgress = new SplittableRandom(requestId).nextDouble();
+        for (PartitionTarget target : targets) {
+            // The user's version may be on no other replica.
+            if (target.getUserVersion() == null) {
+                avoidedLeafIds.addAll(worker.connections()
+                        .getReplicaSet(target.partition())
+                        .findColdLeafIds(minProgress, fetchNanos));
+            }
+        }
     }
 
     private void fetchSnapshot() {
@@ -89,7 +105,7 @@ final class ScoringRequest implements FanOut.Listener {
         }
         ValueDemand demand = restartCount > 0 || query.keepsValues()
                 ? ValueDemand.ALWAYS
-                : context.transfers().predictDemand(targets, query.candidateIds().length, startNanos);
+                : context.transfers().predictDemand(targets, avoidedLeafIds, query.candidateIds().length, startNanos);
         RowCache.RequestLookup lookup =
                 context.rowCache().lookUpRequest(query.userId(), query.candidateIds(), groups, demand, startNanos);
         RowLookup user = lookup.user();
@@ -129,7 +145,14 @@ final class ScoringRequest implements FanOut.Listener {
                 user, candidates, query.features(), context.view().getColdStartRows());
         worker.batcher().addMember(replicaSeed -> {
             input = new FanOutInput(
-                    requestId, groups, fetchNanos, timeoutNanos, responseDueNanos, replicaSeed, routedPartitions);
+                    requestId,
+                    groups,
+                    fetchNanos,
+                    timeoutNanos,
+                    responseDueNanos,
+                    replicaSeed,
+                    avoidedLeafIds,
+                    routedPartitions);
             return new FanOut(context, worker, input, snapshot, this).planSends(targets);
         });
     }

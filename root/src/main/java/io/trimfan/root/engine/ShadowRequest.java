@@ -44,6 +44,7 @@ final class ShadowRequest implements FanOut.Listener {
                 answered.timeoutNanos(),
                 nowNanos + answered.timeoutNanos(),
                 answered.replicaSeed(),
+                answered.avoidedLeafIds(),
                 new HashSet<>());
         new FanOut(context, worker, input, result.snapshot(), this)
                 .planSends(targets)

@@ -17,6 +17,7 @@ import io.trimfan.transport.Frame;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +47,13 @@ final class TransferPolicy {
     /** A root's start, which is not steady state, lasts for this many requests. */
     private static final int START_REQUEST_COUNT = 32;
 
+    private record LargeFrame(String partition, long sentNanos) {}
+
     private final AtomicLong requestCount = new AtomicLong();
     private final EngineSettings settings;
     private final ClusterView view;
     private final CacheMirrors mirrors;
-    private final Map<String, Long> largeFrameNanosByPartition = new ConcurrentHashMap<>();
+    private final Map<String, LargeFrame> largeFrameByLeafId = new ConcurrentHashMap<>();
     private final long startNanos;
 
     TransferPolicy(EngineSettings settings, ClusterView view, long mirrorBytes, long nowNanos) {
@@ -61,16 +64,19 @@ final class TransferPolicy {
     }
 
     /** Predicts the rows whose values a request will send to {@code targets}. A row that it overlooks costs a second fetch. */
-    ValueDemand predictDemand(List<PartitionTarget> targets, int candidateCount, long nowNanos) {
+    ValueDemand predictDemand(
+            List<PartitionTarget> targets, Set<String> avoidedLeafIds, int candidateCount, long nowNanos) {
         requestCount.incrementAndGet();
         mirrors.runMaintenance(nowNanos);
         List<String> partitions = Lists.transform(targets, PartitionTarget::partition);
-        boolean expectsLargeFrame = partitions.stream()
-                .anyMatch(partition -> nowNanos - largeFrameNanosByPartition.getOrDefault(partition, startNanos)
-                        < FULL_FETCH_PERIOD_NANOS);
+        largeFrameByLeafId.values().removeIf(frame -> nowNanos - frame.sentNanos >= FULL_FETCH_PERIOD_NANOS);
+        boolean expectsLargeFrame = nowNanos - startNanos < FULL_FETCH_PERIOD_NANOS
+                || largeFrameByLeafId.entrySet().stream()
+                        .anyMatch(entry -> !avoidedLeafIds.contains(entry.getKey())
+                                && partitions.contains(entry.getValue().partition));
         return candidateCount < MIN_REUSE_CANDIDATE_COUNT || expectsLargeFrame
                 ? ValueDemand.ALWAYS
-                : mirrors.createFilter(partitions)::isRowNeeded;
+                : mirrors.createFilter(partitions, avoidedLeafIds)::isRowNeeded;
     }
 
     Transfer selectUntrimmed(Signature signature) {
@@ -91,7 +97,7 @@ final class TransferPolicy {
             if (reuse != null) {
                 return reuse;
             }
-            largeFrameNanosByPartition.put(partition, nowNanos);
+            largeFrameByLeafId.put(connection.getLeafId(), new LargeFrame(partition, nowNanos));
         }
         return settings.trimming() ? new PlainTransfer(signature, null) : selectUntrimmed(signature);
     }
@@ -151,7 +157,7 @@ final class TransferPolicy {
         long size =
                 rows.estimateSize(unknownRows.cardinality() - (probe ? expectedHitCount : 0)) + (probe ? minSize : 0);
         if (size > requiredBytes / 2) {
-            largeFrameNanosByPartition.put(partition, nowNanos);
+            largeFrameByLeafId.put(connection.getLeafId(), new LargeFrame(partition, nowNanos));
         }
         return account.tryReserveFrames(requiredBytes, size, requiredBytes)
                 ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, false)

@@ -57,8 +57,8 @@ public final class ReplicaSet {
      * One {@code seed} selects the same combination of leaves in all partitions each time. Those then lack the same rows,
      * which the root fetches and trims once.
      */
-    public @Nullable LeafConnection selectConnection(Predicate<LeafConnection> filter, long seed, long nowNanos) {
-        double minProgress = new SplittableRandom(~seed + partitionHash).nextDouble();
+    public @Nullable LeafConnection selectConnection(
+            Predicate<LeafConnection> filter, Set<String> avoidedLeafIds, long seed, long nowNanos) {
         LeafConnection best = null;
         boolean bestSuspected = true;
         double bestCost = Double.POSITIVE_INFINITY;
@@ -71,7 +71,7 @@ public final class ReplicaSet {
                 continue;
             }
             double cost = computeCost(connection, nowNanos) * getCostFactor(seed, index);
-            cost *= connection.getSlowStartProgress(nowNanos) < minProgress ? SLOW_START_COST_FACTOR : 1;
+            cost *= avoidedLeafIds.contains(connection.getLeafId()) ? SLOW_START_COST_FACTOR : 1;
             boolean suspected = connection.isEjected(nowNanos);
             if (suspected == bestSuspected ? cost < bestCost : bestSuspected) {
                 best = connection;
@@ -80,6 +80,24 @@ public final class ReplicaSet {
             }
         }
         return best;
+    }
+
+    /** Returns the leaves whose slow start is below {@code minProgress}, or none if no other leaf is serving. */
+    public List<String> findColdLeafIds(double minProgress, long nowNanos) {
+        List<String> coldLeafIds = new ArrayList<>();
+        boolean hasWarmLeaf = false;
+        for (Replica replica : replicas) {
+            LeafConnection connection = replica.getConnection();
+            if (connection == null || connection.getAnnouncement() == null) {
+                continue;
+            }
+            if (connection.getSlowStartProgress(nowNanos) < minProgress) {
+                coldLeafIds.add(connection.getLeafId());
+            } else {
+                hasWarmLeaf |= !connection.isEjected(nowNanos);
+            }
+        }
+        return hasWarmLeaf ? coldLeafIds : List.of();
     }
 
     public HedgePolicy getHedgePolicy() {

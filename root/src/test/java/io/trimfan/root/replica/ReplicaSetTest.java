@@ -67,7 +67,7 @@ class ReplicaSetTest {
 
         assertThat(countSelections()).containsOnlyKeys("e", "a");
         assertThat(replicas.selectConnection(
-                        connection -> connection.getLeafId().equals("d"), 1, 0))
+                        connection -> connection.getLeafId().equals("d"), Set.of(), 1, 0))
                 .isSameAs(worker.connections.get("d"));
     }
 
@@ -77,7 +77,7 @@ class ReplicaSetTest {
 
         pausing.onMessage(new Message.PauseNotice(true), 0);
         assertThat(countSelections()).containsOnlyKeys("e", "a");
-        assertThat(replicas.selectConnection(pausing::equals, 1, 0)).isSameAs(pausing);
+        assertThat(replicas.selectConnection(pausing::equals, Set.of(), 1, 0)).isSameAs(pausing);
 
         pausing.onMessage(new Message.PauseNotice(false), 0);
         assertThat(countSelections()).containsOnlyKeys("d", "e", "a");
@@ -98,7 +98,7 @@ class ReplicaSetTest {
         assertThat(replicas.isCongested()).isFalse();
         worker.links.values().forEach(link -> link.setWritable(false));
 
-        assertThat(replicas.selectConnection(_ -> true, 1, 0)).isNull();
+        assertThat(replicas.selectConnection(_ -> true, Set.of(), 1, 0)).isNull();
         assertThat(replicas.isCongested()).isTrue();
     }
 
@@ -226,7 +226,11 @@ class ReplicaSetTest {
     private Map<String, Long> countSelections() {
         return new SplittableRandom(1)
                 .longs(1000)
-                .mapToObj(seed -> replicas.selectConnection(_ -> true, seed, nowNanos))
+                .mapToObj(seed -> replicas.selectConnection(
+                        _ -> true,
+                        Set.copyOf(replicas.findColdLeafIds(new SplittableRandom(~seed).nextDouble(), nowNanos)),
+                        seed,
+                        nowNanos))
                 .collect(groupingBy(LeafConnection::getLeafId, counting()));
     }
 }
