@@ -110,6 +110,23 @@ Each change made it stricter, so runs 1 to 4 and those on 252ab9c had the weakes
 - A new root took longer to start than the operator took to accept a restore, so it never saw the restored shard. From run 7 on, the
   acceptance waits for it. Then seven restores of the store in a row drew no new root, so from run 13 on every restore has one.
 
+## The Raft store
+
+202 schedules of two faults each ran on 2 and 3 shards with a listener each, on commits bb1ef3a to 857c75f. Two or three clusters
+shared 6 cores of a machine with a load average of 50 to 130. **Of 1.27 million acknowledged changes and 30 million scores, none was lost,
+stale or wrong.** Without a fault, a superseded row was used for at most 1.49 s. With `--disable-vote-guard`, the first schedule of
+`OLD_DISK_ELECTION` lost 249 registers.
+
+| Reported | Schedules | Cause |
+| --- | ---: | --- |
+| `RECOVERY` | 2 | A listener died while joining, and blocked every change of the members. Fixed in be25999; see [the store's journal](raft-store.md). |
+| `RECOVERY` | 1 | A dead listener kept a ready one from becoming a member, so it could not replace a voter. Fixed in 857c75f. |
+| `RECOVERY` | 1 | A root did not return its metrics while the 6 cores were saturated. |
+| `READS_CONTINUE` | 11 | 429s and late responses while the cores were saturated, at times in two clusters at once. |
+| `READS_CONTINUE` | 2 | 46 and 19 requests failed within 3 s and 1 s, the first and last with 429. The cause was not established. |
+| `WRITES_RESUME` | 1 | 3.0 s, after a one-way partition of the leader, while the cores were saturated. The next longest stall was 2.5 s. |
+| `EVENT_ORDER` | 2 | The check's mistake. It judged an expiry during a fault of several nodes, before that fault was in the history. |
+
 ## On separate machines
 
 One run of 9 minutes on commit e2a246d watched 2 shards and 2 listeners that held a million rows of the main job. The faults were a power
