@@ -5,7 +5,7 @@
 Stored candidate features are 93% of the required bytes, and popular rows recur. The target is 0.33x the required bytes,
 without ever scoring a row of another entity, revision or signature.
 
-[The leaf's row layout](#the-leafs-row-layout) is current. The sections before it describe protocol version 1, whose
+[fused-scoring.md](fused-scoring.md) continues [the leaf's row layout](#the-leafs-row-layout). The sections before that describe protocol version 1, whose
 simulation is in commit 252ab9c.
 
 ## Which design

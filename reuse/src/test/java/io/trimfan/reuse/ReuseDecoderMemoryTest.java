@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sun.management.ThreadMXBean;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
@@ -69,7 +70,7 @@ class ReuseDecoderMemoryTest {
     }
 
     @Test
-    void releasesMemoryOfLargePayload() {
+    void retainsNoColumnsOfLargePayload() {
         int rowCount = 15_000;
         MemorySegment payload = createPayload(rowCount, 0);
         long startBytes = measureLiveBytes();
@@ -80,6 +81,33 @@ class ReuseDecoderMemoryTest {
         // A cleaner thread frees direct memory some time after the collection.
         await().until(() -> measureLiveBytes() - startBytes < assembledSize / 2);
         assertThat(decodePayload(createPayload(3, 0), 3).reusedRowCount()).isEqualTo(3);
+    }
+
+    @Test
+    void tilesOfWideRowsStayWithinTheScratchLimit() {
+        Feature wide = EMBEDDING.withDimension(8_192);
+        Signature signature = Signature.of(List.of(wide));
+        GroupLayout layout = GroupLayout.of(signature.getGroups().getFirst());
+        RandomValues values = new RandomValues(1, 0);
+        Row[] rows = new Row[200];
+        Arrays.setAll(rows, _ -> Row.of(1, List.of(PackedGroup.of(layout, values.generateValues(List.of(wide))))));
+        FeatureSnapshot snapshot =
+                SampleRows.createSnapshot(LongStream.range(0, rows.length).toArray(), rows);
+        ReuseLink link = new ReuseLink(cache);
+        BitSet allRows = ReuseLink.selectAll(rows.length);
+        MemorySegment payload =
+                MemorySegment.ofArray(ReuseLink.writePayload(link.preparePayload(snapshot, signature), allRows, 0));
+
+        ReuseDecoder.Result result = decoder.decodePayload(signature, payload, rows.length, batch -> {
+            // 256 rows of 32 KiB and their padding would exceed 8 MiB.
+            assertThat(batch.loadTile(0, ColumnTile.MAX_ROW_COUNT).getRowCount())
+                    .isEqualTo(128);
+            return new float[0];
+        });
+
+        assertThat(result).isInstanceOf(ReuseDecoder.Scored.class);
+        assertThat(link.sendRows(snapshot, signature, allRows).missingRows().stream())
+                .isEmpty();
     }
 
     /** Until C2 has compiled a kernel, and for good if it cannot, each vector is an object. */

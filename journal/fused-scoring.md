@@ -1,0 +1,109 @@
+# Scoring cached rows without a payload
+
+## Problem
+
+A leaf spent 1.9 times as much CPU on a reuse frame as on a plain one, and the goal was at most 1.3. It turned cached rows into a
+whole plain payload of about 250 kB: it summed the columns' sizes, loaded the output into the CPU cache, wrote it, and validated it
+again before scoring. **The goal is missed: the ratio is now about 1.7.**
+
+## Design
+
+A scorer reads a `TiledBatch`. Each `ColumnTile` has the addresses of the columns of up to 1,024 rows. A plain payload's tiles point
+into the payload. `CachedRowBatch` builds each tile from cached rows when the scorer asks for it, in scratch memory on a huge page. So
+every scorer is written once, and works on both.
+
+- Every column has a fixed address with room for all rows, so nothing is sized first. Lists and strings stay in their rows.
+- The linear scorer takes 256 rows at a time, and adds a run of columns per kernel call. Tree scorers keep their own tile sizes.
+- A pin on a frame's oldest row stops the ring's tail there, so scoring holds no lock. An insertion that needs that memory is dropped.
+  Holding the read lock instead would have made every thread that inserts wait for the slowest model.
+
+## Conditions
+
+The machine is a 32-vCPU AMD EPYC with AVX-512, busy with other jobs. One build's time moved between 190 and 330 µs within minutes, so
+the builds of a comparison ran at once, and swapped cores every 100 ms. Compare only within a column. Figures are µs per frame: the
+mean over the main job's 14 models of each model's median, with cold CPU caches.
+
+```sh
+bin/microbench --main format.LeafFrameMeasurement MAIN 900 0.03 500
+```
+
+The measurements also used the launcher's `leaf.options`.
+
+## Roofline
+
+A frame reads 900 index slots and about 4,500 lines of rows. C loops that only read 896 rows of 5 lines from main memory:
+
+| Loop | µs |
+| --- | ---: |
+| Prefetch instructions, which Java lacks | 21 to 32 |
+| Loads that sum floats, unrolled | 28 to 34 |
+| ... with all first lines before the others, as a leaf must | 35 to 45 |
+| ... not unrolled | 57 to 61 |
+| Loads that sum integers | 55 to 64 |
+
+Appending a sparse value to its column takes 1.1 to 1.4 ns in the L1 cache, or 13 µs per frame. SHA-256 takes about 10. With an estimated
+15 each for the slots, the transposition and the inline rows, the floor is about 110 µs above the 80 that scoring takes. The product is
+about 180 above it.
+
+## What each change gained
+
+| Build, each on top of the previous | Reuse, run 1 | Reuse, run 2 | Plain, run 1 |
+| --- | ---: | ---: | ---: |
+| Before | 338 | 379 | 80 |
+| Tiles of 128 rows, a one-pass scatter, line counts in the index, prefetches that sum floats | 321 | 370 | 82 |
+| `boundAddress`, which lets C2 drop bounds checks; index and value interleaved; steps of 64 rows | 308 | 358 | 78 |
+| Contiguous scatter cursors, prefetched columns, tiles of 256 rows, slots prefetched like rows | 290 | 327 | 80 |
+| Prefetch one more line per sparse column, into which vector loads reach | 269 | 301 | 79 |
+| Load each block of 64 rows just before it is read; no line counts in the index | 258 | 284 | 79 |
+
+Committing the ring's next huge page on another thread lowered a frame's p99.9 from 6.7 and 8.5 ms to 0.5 and 0.6 ms, while the cache
+fills. It moves that CPU time and saves none.
+
+| Case, two runs unless noted | Before | After |
+| --- | --- | --- |
+| Main job, three runs | 357 to 368 | 260 to 272 |
+| ... plain frames | 84 to 86 | 83 to 84 |
+| AVX2 only | 388, 257 | 295, 216 |
+| 40% of the rows inline | 484, 521 | 385, 417 |
+| 40 rows | 74, 71 | 65, 68 |
+| ... the tree models alone | 93, 89 | 93, 99 |
+| Only non-nullable features | 234, 240 | 122, 146 |
+| 1,000 features that are 10% null | 1,475, 1,493 | 730, 616 |
+
+A frame allocates about 430 bytes beside its scores and its cache report's changes.
+
+## In a cluster
+
+The leaves' CPU time per request in ms, from `bench run` on an otherwise idle machine. Commits bb1ef3a and 17a0a32, which has unrelated
+changes too, ran alternately three times. The workloads were cut to 14 leaves (40 for the last), 150,000 candidates, 150 requests per
+second (100) and 20 s, and up to four ran at once. With so few candidates, rows recur in uniform traffic too. No score was wrong.
+
+| Workload | Before | After |
+| --- | --- | --- |
+| Main job | 9.44, 8.28, 9.49 | 7.59, 8.49, 7.17 |
+| ... `--row-reuse off` | 4.81, 4.50, 4.57 | 4.56, 4.57, 4.53 |
+| Uniform popularity | 7.91, 8.07, 8.12 | 6.93, 7.00, 6.51 |
+| Heavy updates | 8.17, 8.01, 8.06 | 7.06, 7.17, 7.66 |
+| Small requests | 3.67, 3.42, 3.51 | 3.26, 3.29, 3.02 |
+| 40 distinct models | 29.4, 25.8, 26.3 | 22.3, 21.4, 21.0 |
+
+## Failures and wrong guesses
+
+- I expected the removal of the payload to halve the time. By itself it gained 2 to 5%: the scatter took 40 instructions per value,
+  a third of them bounds checks, and its stores missed the CPU cache one at a time.
+- The microbenchmark hid the largest loss of a running leaf. There, rows that were prefetched for the whole frame were slow again when
+  read: the transposition took 60 µs, and 20 once each block was loaded just before it. A C program's second pass over such rows takes
+  4 to 10 µs, so I do not know what evicts them. That change made the index's line counts useless.
+- Loading two lines per listed address, to halve the integer instructions, gained nothing (283 against 279). Nor did resolving rows in
+  blocks of 128, measured in the same pair; it stays because it needs less scratch memory.
+- Tiles of 128, 256 and 512 rows are within the noise for linear models: 265, 263 and 260.
+
+## What is left
+
+In a running leaf a frame takes about 660 µs: kernel 125, scorers 130 and row reuse 240. Of those, prefetching is 92, the scatter 40, the
+transposition 40 and checking the rows' headers 18. Not built:
+
+- **An index that grows.** The 128 MiB index of a 2 GiB cache costs 24 µs more than one of 16 MiB, probably in page walks. Growing it
+  without a pause needs two tables at once.
+- **Sparse values in a full matrix that holds the nulls,** with a tree kernel for blocks of 64 rows. A prototype of that took 166 µs where
+  the old path took 384, without insertions. It needs a second set of kernels beside those for deep trees, 64-bit values and categories.
