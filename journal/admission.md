@@ -117,6 +117,9 @@ times the capacity a fair link then completed 383 requests against its test's li
 goodput in the second second, on a link with one queue at a timeout of 500 ms. A partition whose replicas become slow one after the other can also
 still pass for a growing queue, as it did in one of some thousand fault schedules.
 
+The remaining episode that was traced came from the rule for 1.5 timeouts, on 9 answers of one stalled partition. That rule now needs 14 answers,
+and none of 20 replays at twice the delays, with five random sequences, had a refusal.
+
 ## The root's own link
 
 On separate machines the standing queue missed the most important overload. Two roots with cold leaves needed 2 to 4 MB per request at 200 per

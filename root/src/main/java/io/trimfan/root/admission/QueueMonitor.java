@@ -21,6 +21,9 @@ public final class QueueMonitor {
     /** A delay of this many timeouts is not observed any longer, because the backlog would take seconds to drain. */
     private static final double MAX_DELAY_TIMEOUTS = 1.5;
 
+    /** A saturated stage keeps answering at its capacity, while a stalled one gives a few very late answers. */
+    private static final int MIN_SEVERE_SAMPLE_COUNT = 14;
+
     /** Successive faults can make a partition's few answers ever later. */
     private static final int MIN_STANDING_SAMPLE_COUNT = 9;
 
@@ -152,11 +155,12 @@ public final class QueueMonitor {
         } else {
             growthCount = measuresWait || hasExpiry || growthRate > MIN_GROWTH_RATE ? growthCount + 1 : 0;
         }
+        boolean isSevere = delay.minNanos > MAX_DELAY_TIMEOUTS * window.getTimeoutNanos()
+                && standingSampleCount >= MIN_SEVERE_SAMPLE_COUNT;
         return delay.minNanos > window.getOverloadDelayNanos()
                 && growthCount >= MIN_GROWTH_COUNT
                 && standingSampleCount >= MIN_STANDING_SAMPLE_COUNT
-                && (standingNanos >= MIN_STANDING_NANOS
-                        || delay.minNanos > MAX_DELAY_TIMEOUTS * window.getTimeoutNanos());
+                && (standingNanos >= MIN_STANDING_NANOS || isSevere);
     }
 
     @GuardedBy("this")

@@ -79,7 +79,7 @@ class RandomScheduleTest {
             runFaults(cluster, level);
             repairFaults(cluster);
             if (mode != Canary.Mode.LEAVES) {
-                checkUserVersions(cluster, level, seed % STEADY_STATE_SEED_INTERVAL == 0);
+                checkUserVersions(cluster, seed % STEADY_STATE_SEED_INTERVAL == 0);
             }
             checkRollback(cluster);
             if (mode == Canary.Mode.LEAVES && seed % STEADY_STATE_SEED_INTERVAL == 0) {
@@ -174,7 +174,7 @@ class RandomScheduleTest {
     }
 
     /** Checks that users stay on their versions through hedges and failovers, also at a root that learns of the canary from leaves. */
-    private static void checkUserVersions(SimulatedCluster cluster, FaultLevel level, boolean checksSteadyState) {
+    private static void checkUserVersions(SimulatedCluster cluster, boolean checksSteadyState) {
         cluster.roots.getLast().process().registryReachable = false;
         if (cluster.registry.getState().deployments().get("click").canary() == null) {
             cluster.startCanary("click", 50, false);
@@ -186,10 +186,7 @@ class RandomScheduleTest {
         cluster.events.scheduleAfterMillis(cluster.random.nextInt(100), () -> injectLeafFault(cluster, 0));
         List<ScoreResult> results = cluster.runTraffic(600);
         checkVersions(cluster, results);
-        // After slow answers from every replica, a root takes longer to suspect one.
-        if (level != FaultLevel.ANY_NODE) {
-            assertThat(results).allMatch(CheckedRequest::isComplete);
-        }
+        assertThat(results).allMatch(CheckedRequest::isComplete);
         repairFaults(cluster);
     }
 
