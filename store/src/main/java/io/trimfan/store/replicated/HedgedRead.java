@@ -127,7 +127,10 @@ final class HedgedRead<R extends Reply> {
                         TARGET_NANOS);
     }
 
-    /** Returns an untried replica of the best rank. A random factor spreads the load over those of similar latency. */
+    /**
+     * Returns an untried replica of the best rank. A random factor spreads the load over those of similar latency. Pending calls count
+     * too, because a reply waits for the earlier ones, and a burst of them overflows the queues on one connection's path.
+     */
     private @Nullable NodeConnection selectReplica(long nowNanos) {
         NodeConnection best = null;
         int bestRank = Integer.MAX_VALUE;
@@ -136,6 +139,7 @@ final class HedgedRead<R extends Reply> {
             int rank = rankReplica(replica, nowNanos);
             double cost = Math.max(HedgePolicy.MIN_DELAY_NANOS / 2.0, (double)
                             replica.getDetector().estimateLatencyNanos(nowNanos))
+                    * (1 + replica.getPendingCount())
                     * ThreadLocalRandom.current().nextDouble(1, 2);
             if (!triedReplicas.contains(replica) && (rank < bestRank || (rank == bestRank && cost < bestCost))) {
                 best = replica;

@@ -124,6 +124,10 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         return requireNonNull(status);
     }
 
+    int getPendingCount() {
+        return pendingCalls.size();
+    }
+
     FailureDetector getDetector() {
         return detector;
     }
