@@ -18,12 +18,23 @@ class JvmOptionsTest {
     private static final Path OPTIONS_DIRECTORY = Path.of("../launcher/src/main/resources/jvm");
     private static final Pattern COMPILE_COMMAND = Pattern.compile("(?m)^-XX:CompileCommand=\\w+,([^,\\s]+)");
 
+    /** Every package that a pattern names, including its subpackages. */
+    private static final List<String> PACKAGES = List.of(
+            "io.trimfan",
+            "io.netty.buffer",
+            "java.lang",
+            "java.net",
+            "java.util.jar",
+            "java.util.zip",
+            "jdk.internal.classfile",
+            "jdk.internal.loader");
+
     @Test
     void everyCompileCommandMatchesAMethod() throws IOException {
         List<String> methodNames = new ClassFileImporter()
                         .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
                         .withImportOption(location -> !location.contains("-tests.jar"))
-                        .importPackages("io.trimfan", "io.netty.buffer")
+                        .importPackages(PACKAGES)
                         .stream()
                         .flatMap(type -> type.getMethods().stream())
                         .map(method -> method.getOwner().getName() + "::" + method.getName())
