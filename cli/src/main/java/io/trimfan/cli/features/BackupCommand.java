@@ -1,6 +1,7 @@
 package io.trimfan.cli.features;
 
 import io.trimfan.cli.option.OutputOption;
+import io.trimfan.cli.option.StoreSelection;
 import io.trimfan.ingest.transfer.EntityCounts;
 import io.trimfan.ingest.transfer.StoreTransfer;
 import java.nio.file.Path;
@@ -22,8 +23,7 @@ final class BackupCommand implements Runnable {
 
     @Override
     public void run() {
-        EntityCounts counts = StoreTransfer.createBackup(
-                store.getUri(), directory, store.getCluster().loadCredentials());
+        EntityCounts counts = StoreTransfer.createBackup(store.getUri(), directory, store.loadCredentials());
         output.printResult(counts, () -> output.printLine("Saved and verified %s.", counts));
     }
 }

@@ -1,6 +1,7 @@
 package io.trimfan.cli.features;
 
 import io.trimfan.cli.option.OutputOption;
+import io.trimfan.cli.option.StoreSelection;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.ingest.transfer.EntityCounts;
 import io.trimfan.ingest.transfer.StoreTransfer;
@@ -29,8 +30,8 @@ final class RestoreCommand implements Runnable {
 
     @Override
     public void run() {
-        EntityCounts counts = StoreTransfer.restoreBackup(
-                directory, fetchCatalog(), store.getUri(), store.getCluster().loadCredentials());
+        EntityCounts counts =
+                StoreTransfer.restoreBackup(directory, fetchCatalog(), store.getUri(), store.loadCredentials());
         output.printResult(counts, () -> output.printLine("Restored and verified %s.", counts));
     }
 

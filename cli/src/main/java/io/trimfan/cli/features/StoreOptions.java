@@ -1,5 +1,6 @@
 package io.trimfan.cli.features;
 
+import io.trimfan.cli.option.StoreSelection;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.registry.RegistryClient;
@@ -21,7 +22,7 @@ final class StoreOptions {
     }
 
     FeatureStore openStore() {
-        return FeatureStore.open(store.getUri(), store.getCluster().loadCredentials());
+        return FeatureStore.open(store.getUri(), store.loadCredentials());
     }
 
     Catalog fetchCatalog() {
