@@ -10,6 +10,9 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.launcher.ClusterSpec.Security;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.TopologyAdmin;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.member.StoreMember;
+import io.trimfan.store.replicated.StoreStatusClient;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -26,6 +30,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -172,6 +177,27 @@ public final class LocalCluster implements AutoCloseable {
     /** Throws, with the end of the node's log, if it exits or does not become ready. */
     public void waitUntilReady(String id) {
         getProcess(id).waitUntilReady(() -> isReady(id));
+    }
+
+    /** Returns the voters of a running store node's shard, once the node has read their IDs from its disk. */
+    public List<String> fetchShardVoterIds(String id) {
+        AtomicReference<List<StoreMember>> voters = new AtomicReference<>(List.of());
+        getProcess(id).waitUntilReady(() -> {
+            try {
+                NodeStatus status = StoreStatusClient.fetchStatus(
+                        getNode(id).address(), getClusterFile().loadCredentials());
+                voters.set(status.selectVoters());
+                // A node that is still loading its replica reports the founding voters.
+                return status.role() != NodeStatus.RaftRole.STARTING || status.storeId() == null;
+            } catch (TrimfanException _) {
+                return false;
+            }
+        });
+        List<String> nodeIds = getSpec().listNodeIds(NodeRole.FEATURE_STORE);
+        return Objects.requireNonNull(voters.get()).stream()
+                .filter(voter -> voter.id() <= nodeIds.size())
+                .map(voter -> nodeIds.get(voter.id() - 1))
+                .toList();
     }
 
     /** Drains the node if it is running, starts it again, and returns once it is ready. */

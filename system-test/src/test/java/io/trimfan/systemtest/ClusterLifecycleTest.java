@@ -107,6 +107,40 @@ class ClusterLifecycleTest {
     }
 
     @Test
+    void restartedStoreNodeWaitsOnlyForCurrentVoters() {
+        startCluster("--feature-store=replicated", "--listeners=1").assertSuccess();
+        try (TestCluster cluster = new TestCluster(LocalCluster.open(directory))) {
+            cluster.runCommand("admin", "replace-store-voter", "--old=2", "--new=4");
+            LocalCluster processes = cluster.getProcesses();
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() ->
+                            processes.fetchShardVoterIds("store-1").equals(List.of("store-1", "store-3", "store-4")));
+            processes.getSpec().listNodeIds(NodeRole.FEATURE_STORE).forEach(processes::stopNode);
+
+            assertThat(runClusterCommand("restart", "--node=store-1")
+                            .assertSuccess()
+                            .stdout())
+                    .contains("store-1 restarted and waits for store-3 and store-4.");
+        }
+    }
+
+    @Test
+    void messagesFitCountsOfZeroAndOne() {
+        startCluster().assertSuccess();
+        try (TestCluster cluster = new TestCluster(LocalCluster.open(directory))) {
+            SampleData.deployModel(cluster);
+            cluster.runCommand("model", "publish", "click", "--version=2", cluster.writeFile("model.json", """
+                    {"format":"linear","bias":1,"terms":[{"feature":"ctr","weight":2}]}"""));
+            cluster.runCommand("model", "deploy", "click", "--version=2", "--partitions=p0");
+
+            assertThat(cluster.runCommand("model", "deploy", "click", "--version=1", "--partitions=p0")
+                            .stdout())
+                    .contains("1 feature added, 0 removed", "The only leaf has converged.");
+            assertThat(cluster.runCommand("admin", "gc", "--dry-run").stdout()).contains("Would collect no versions.");
+        }
+    }
+
+    @Test
     void valkeyStoreOfTheFirstReleaseMigratesWithItsRevisions(@TempDir Path serverDirectory) throws Exception {
         Programs.assumeOnPath("redis-server");
         int port = TestCluster.findFreePort();

@@ -1,11 +1,9 @@
 package io.trimfan.cli.cluster;
 
 import io.trimfan.cli.option.OutputOption;
-import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.NodeRole;
 import java.util.List;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,11 +39,15 @@ final class ClusterRestartCommand implements Runnable {
      * every voter runs, so waiting for the node could time out.
      */
     private List<String> findAwaitedMembers(LocalCluster cluster) {
-        ClusterSpec spec = cluster.getSpec();
-        return Stream.concat(Stream.of(spec.listNodeIds(NodeRole.REGISTRY)), spec.listVoterIdsByShard().stream())
-                .filter(voterIds -> voterIds.contains(nodeId))
-                .flatMap(List::stream)
-                .filter(id -> !id.equals(nodeId) && !cluster.isRunning(id))
-                .toList();
+        List<String> voterIds = switch (cluster.getNode(nodeId).role()) {
+            case REGISTRY -> cluster.getSpec().listNodeIds(NodeRole.REGISTRY);
+            case FEATURE_STORE -> cluster.fetchShardVoterIds(nodeId);
+            case LEAF, ROOT -> List.of();
+        };
+        return voterIds.contains(nodeId)
+                ? voterIds.stream()
+                        .filter(id -> !id.equals(nodeId) && !cluster.isRunning(id))
+                        .toList()
+                : List.of();
     }
 }

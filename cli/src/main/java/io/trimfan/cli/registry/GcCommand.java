@@ -1,5 +1,6 @@
 package io.trimfan.cli.registry;
 
+import com.google.common.base.Joiner;
 import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.deployment.ModelVersion;
@@ -37,14 +38,19 @@ final class GcCommand implements Runnable {
                 List<ModelVersion> versions = collector.listCollectableVersions(keepCount);
                 output.printResult(
                         Map.of("collectable_versions", versions),
-                        () -> output.printLine("Would collect %s.", versions));
+                        () -> output.printLine("Would collect %s.", formatVersions(versions)));
             } else {
                 GarbageCollector.Result result = collector.collectGarbage(keepCount);
                 output.printResult(
                         result,
                         () -> output.printLine(
-                                "Collected %s and freed %d bytes.", result.collectedVersions(), result.freedBytes()));
+                                "Collected %s and freed %d bytes.",
+                                formatVersions(result.collectedVersions()), result.freedBytes()));
             }
         }
+    }
+
+    private static String formatVersions(List<ModelVersion> versions) {
+        return versions.isEmpty() ? "no versions" : Joiner.on(", ").join(versions);
     }
 }

@@ -35,8 +35,11 @@ public record SignatureDiff(
 
     void printText(OutputOption output) {
         output.printLine(
-                "Signature %s: %d features added, %d removed",
-                signatureId, addedFeatures.size(), removedFeatures.size());
+                "Signature %s: %d %s added, %d removed",
+                signatureId,
+                addedFeatures.size(),
+                addedFeatures.size() == 1 ? "feature" : "features",
+                removedFeatures.size());
         printFeatures(output, '+', addedFeatures);
         printFeatures(output, '-', removedFeatures);
         if (requiredBytes != null) {

@@ -66,8 +66,9 @@ public final class WaitOption {
         } else if (convergence == null) {
             output.printLine("Dry run: nothing was changed.");
         } else if (isConverged) {
+            int leafCount = convergence.leaves().size();
             output.printLine(
-                    "All %d leaves have converged.", convergence.leaves().size());
+                    "%s converged.", leafCount == 1 ? "The only leaf has" : "All " + leafCount + " leaves have");
         }
         if (convergence != null && !isConverged) {
             throw new TrimfanException(
