@@ -4,10 +4,13 @@ import com.google.common.collect.Lists;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.ingest.EventOptions.Operation;
 import io.trimfan.ingest.file.FeatureFiles;
 import io.trimfan.ingest.file.InputFile;
 import io.trimfan.store.BulkWriter;
 import io.trimfan.store.EntityEvent;
+import io.trimfan.store.EntityUpdate;
 import io.trimfan.store.FeatureStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,7 @@ public final class FeatureLoader {
     private final LoadOptions options;
     private final LoadSchema schema;
     private final OutcomeCounts outcomes = new OutcomeCounts();
+    private final Set<GroupLayout> updatedLayouts = ConcurrentHashMap.newKeySet();
     private final @Nullable BulkWriter writer;
 
     private FeatureLoader(Catalog catalog, LoadOptions options, @Nullable FeatureStore store) {
@@ -66,6 +71,8 @@ public final class FeatureLoader {
         }
         return new LoadSummary(
                 schema.getLayouts().stream()
+                        .filter(layout ->
+                                options.events().operation() != Operation.UPDATE || updatedLayouts.contains(layout))
                         .map(layout -> layout.getGroup().name())
                         .toList(),
                 pipeline.getValidRowCount(),
@@ -97,6 +104,11 @@ public final class FeatureLoader {
     }
 
     private void writeRows(List<EntityEvent> rows) {
+        for (EntityEvent row : rows) {
+            if (row instanceof EntityUpdate update) {
+                updatedLayouts.addAll(update.valuesByGroup().keySet());
+            }
+        }
         if (writer != null) {
             outcomes.addWrite(writer.submitRows(rows));
         }

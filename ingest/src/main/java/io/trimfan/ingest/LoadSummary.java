@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a load did. Rows are written in file order, so a load that stops has written the valid rows before that point.
  *
+ * @param groups the loaded groups; for an update, only those in which a valid row has a feature
  * @param validRowCount the valid rows that were read before the load ended
  * @param writtenRowCount the rows that the store applied, and acknowledged as durable
  * @param outcomeCounts the acknowledged rows, applied or skipped, by outcome

@@ -111,7 +111,7 @@ final class LoadCommand implements Callable<Integer> {
                 dryRun ? "Dry run: validated" : "Wrote",
                 dryRun ? summary.validRowCount() : summary.writtenRowCount(),
                 target.getScope(),
-                String.join(", ", summary.groups()),
+                summary.groups().isEmpty() ? "none" : String.join(", ", summary.groups()),
                 summary.elapsedSeconds());
         if (!summary.ignoredColumns().isEmpty()) {
             output.printLine("Ignored columns: %s", String.join(", ", summary.ignoredColumns()));

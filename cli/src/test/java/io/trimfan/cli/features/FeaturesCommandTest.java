@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeaturesCommandTest {
     private record Result(int exitCode, String stdout, String stderr) {}
@@ -80,6 +82,32 @@ class FeaturesCommandTest {
                 .contains(invalidFile + ", line 2, column 15: value 'high' does not fit feature 'ctr'");
         assertThat(Json.MAPPER.readTree(load.stdout()).get("written_row_count").asLong())
                 .isOne();
+    }
+
+    @Test
+    void updatePrintsOnlyTheGroupsOfItsFeatures() throws IOException {
+        String groupsFile = writeFile("groups.json", """
+                {"features":[{"name":"age","scope":"user","type":"int32"},
+                             {"name":"clicks","scope":"user","type":"int32","group":"counters"}]}""");
+        String updateFile = writeFile("update.csv", "id,clicks\n1,5\n");
+
+        Result load = runFeatures("load", updateFile, "--catalog", groupsFile, "--update");
+
+        assertThat(load.stdout()).as(load.stderr()).contains("(groups: counters)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "restore"})
+    void transferReadsTheCredentialsFile(String subcommand) {
+        Result result = runCommand(
+                "features",
+                subcommand,
+                directory.resolve("backup").toString(),
+                "--feature-store=sqlite:" + directory.resolve("store.db"),
+                "--credentials=" + directory.resolve("missing.json"));
+
+        assertThat(result.exitCode()).as(result.stderr()).isOne();
+        assertThat(result.stderr()).contains("missing.json");
     }
 
     @Test
