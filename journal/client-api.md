@@ -35,7 +35,8 @@ processing), decoding 25% and encoding 13%. The rest was spread thinly over Nett
 allocation are three copies of the pair features: the body, a `float[]`, and the column.
 
 - **Wrong guess: larger frames and windows.** B and C used 256 KiB frames and an 8 MiB connection window, to get one DATA
-  frame per request and fewer window updates. D is as fast without them, so they were removed. The frame size of the
+  frame per request and fewer window updates. D is as fast without them, so they were removed. (A large
+  connection window returned for [bursts](admission.md#flow-control-in-a-burst).) The frame size of the
   response, which has most of the bytes, is the client's setting anyway.
 - **A half measure.** A first version of C split off only the float columns and passed the other fields to the generated
   parser. Allocation fell from 273 to only 262 kB, because growing the lists of IDs and revisions and copying the other

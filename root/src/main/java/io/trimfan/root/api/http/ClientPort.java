@@ -32,6 +32,11 @@ public final class ClientPort implements AutoCloseable {
     private static final int MAX_UNAUTHENTICATED_BODY_BYTES = 64 << 10;
     // gRPC clients reset each call that expires. Armeria's default, 400 a minute, would disconnect them under overload.
     private static final int MAX_RESETS_PER_SECOND = 20_000;
+    // Flow control delays bodies but not headers, which start the deadline. With Armeria's default, 1 MiB, the bodies
+    // of a
+    // burst queue in the client, where admission cannot see them. BodyReader limits the memory. See
+    // journal/admission.md.
+    private static final int CONNECTION_WINDOW_BYTES = 16 << 20;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration DRAIN_QUIET_PERIOD = Duration.ofMillis(200);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
@@ -93,6 +98,7 @@ public final class ClientPort implements AutoCloseable {
                 .maxNumConnections(ApiLimits.MAX_CONNECTIONS)
                 .maxRequestLength(MAX_UNAUTHENTICATED_BODY_BYTES)
                 .idleTimeout(IDLE_TIMEOUT, /* keepAliveOnPing= */ true)
+                .http2InitialConnectionWindowSize(CONNECTION_WINDOW_BYTES)
                 .http2MaxStreamsPerConnection(ApiLimits.MAX_STREAMS_PER_CONNECTION)
                 .http2MaxResetFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
                 .gracefulShutdown(GracefulShutdown.builder()
