@@ -57,7 +57,30 @@ as a growing response latency. That replacement has a unit test, but was not mea
 
 On 4 cores that the driver and other work shared, a step to 1,000 requests per second later completed nothing for 5 s and refused 3%. By
 the code, such a root ignores its slow uploads, and takes no response latency from incomplete responses. The wait to encode a response is now a
-wait for the root's own threads, whatever the outcome. That run was not repeated.
+wait for the root's own threads, whatever the outcome. That did not end the late responses, whose cause was flow control.
+
+## Flow control in a burst
+
+The burst is a step from 20 to 1,000 requests per second, with 3,000 candidates and a deadline of 500 ms. The root has one worker, and the cluster
+has 4 cores of a busy machine, so the figures are noisy. In the traced runs, nearly all the time of a late response was `upload`, up to 1.8 s.
+HTTP/2 flow control delays bodies but not headers, which start the deadline. With a connection window of 1 MiB, the bodies queued in the client.
+The root answered expired requests at once, so admission often saw no queue.
+
+| Design | Driver's cores | Late at the root, of 5,126, in each run | Client's maximum, ms |
+| --- | --- | --- | --- |
+| Window of 1 MiB | The cluster's | 31, 57, 87, 196, 444, 449, 1,829, 2,202, 2,337, 3,809 | 985 to 3,137 |
+| | Its own | 0, 0, 1,462 | 509, 688, 2,272 |
+| Refuse a connection's calls while 8 of its uploads are older than a quarter of the timeout | The cluster's | 59, 116 | 925, 1,092 |
+| | Its own | 0, 0, 131 | 262, 576, 1,592 |
+| Window of 16 MiB. **Chosen.** | The cluster's | 0 in eight runs, 39 | 950 to 2,588 |
+| | Its own | 0 in six runs | 433 to 586 in five runs, 1,861 |
+| Both | The cluster's | 0, 0 | 1,365, 2,314 |
+
+The refusal rule came too late for the first calls of a burst, and failed a test in which only the root's API thread is busy.
+
+The count is `trimfan.root.late.responses`, which ends before encoding. In one traced run with the large window, 50 more responses were encoded up to
+34 ms late. A driver that shares the cluster's cores still receives responses late, and completes no more than before: 5 to 33%, against 1 to 22%.
+It reads too slowly: in one run, 10 MB stood in its sockets' receive queues, and at most 1.6 MB in the root's send queues.
 
 ## Recorded delays
 
