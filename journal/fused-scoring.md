@@ -21,7 +21,7 @@ every scorer is written once, and works on both.
 
 The machine is a 32-vCPU AMD EPYC with AVX-512, busy with other jobs. One build's time moved between 190 and 330 µs within minutes, so
 the builds of a comparison ran at once, and swapped cores every 100 ms. Compare only within a column. Figures are µs per frame: the
-mean over the main job's 14 models of each model's median, with cold CPU caches.
+mean over the main benchmark's 14 models of each model's median, with cold CPU caches.
 
 ```sh
 bin/microbench --main format.LeafFrameMeasurement MAIN 900 0.03 500
@@ -61,7 +61,7 @@ fills. It moves that CPU time and saves none.
 
 | Case, two runs unless noted | Before | After |
 | --- | --- | --- |
-| Main job, three runs | 357 to 368 | 260 to 272 |
+| Main benchmark, three runs | 357 to 368 | 260 to 272 |
 | ... plain frames | 84 to 86 | 83 to 84 |
 | AVX2 only | 388, 257 | 295, 216 |
 | 40% of the rows inline | 484, 521 | 385, 417 |
@@ -80,12 +80,40 @@ second (100) and 20 s, and up to four ran at once. With so few candidates, rows 
 
 | Workload | Before | After |
 | --- | --- | --- |
-| Main job | 9.44, 8.28, 9.49 | 7.59, 8.49, 7.17 |
+| Main benchmark | 9.44, 8.28, 9.49 | 7.59, 8.49, 7.17 |
 | ... `--row-reuse off` | 4.81, 4.50, 4.57 | 4.56, 4.57, 4.53 |
 | Uniform popularity | 7.91, 8.07, 8.12 | 6.93, 7.00, 6.51 |
 | Heavy updates | 8.17, 8.01, 8.06 | 7.06, 7.17, 7.66 |
 | Small requests | 3.67, 3.42, 3.51 | 3.26, 3.29, 3.02 |
 | 40 distinct models | 29.4, 25.8, 26.3 | 22.3, 21.4, 21.0 |
+
+## The main benchmark at full size
+
+Commits 03afeb0 (old) and 896f301 (new) ran alternately three times on an otherwise idle 32-vCPU machine with a shared host. Each
+run used both commands below. The commits differ in much more than this design; in particular, the store is Valkey in the old one and
+the replicated store in the new one. No run had a wrong score, a silent partial response or a stale row.
+
+```sh
+bin/trimfan bench run workloads/wanderpost.json --row-reuse on --time-scale 0.5
+bin/trimfan bench run workloads/wanderpost.json --row-reuse off --rate 1000 --time-scale 0.3
+```
+
+| Per request | Row reuse at 400/s, old | New | Plain at 1,000/s, old | New |
+| --- | --- | --- | --- | --- |
+| Complete, % | 100, 100, 100 | 100, 100, 99.755 | 100, 99.994, 96.343 | 99.234, 99.983, 81.405 |
+| Leaves' CPU time, ms | 29.67, 28.03, 26.20 | 25.79, 24.15, 27.89 | 11.45, 11.84, 13.11 | 11.56, 11.51, 11.73 |
+| Roots' CPU time, ms | 7.51, 7.19, 6.98 | 7.45, 7.65, 9.43 | 8.25, 8.71, 10.18 | 8.51, 8.50, 9.56 |
+| Store's CPU time, ms | 0.60, 0.58, 0.56 | 3.68, 4.11, 5.01 | 0.49, 0.52, 0.60 | 3.26, 2.88, 3.82 |
+| All processes' CPU time, ms | 40.0, 37.8, 35.6 | 38.5, 37.7, 44.2 | 21.5, 22.6, 26.0 | 24.6, 24.1, 26.7 |
+| p50, ms | 14.5, 10.4, 9.9 | 12.7, 12.5, 15.6 | 11.5, 13.4, 27.0 | 17.9, 16.8, 55.1 |
+| p99, ms | 31.9, 26.3, 23.6 | 34.2, 35.1, 62.6 | 40.7, 60.7, 95.7 | 104.9, 65.0, 137.9 |
+| p99.9, ms | 42.3, 40.2, 33.9 | 68.0, 64.6, 120.8 | 70.4, 95.4, 133.4 | 135.4, 92.0, 163.4 |
+| Sent, MB | 1.55, 1.53, 1.53 | 1.53, 1.53, 1.55 | 9.90, 9.90, 9.89 | 9.88, 9.91, 8.77 |
+
+With row reuse, the leaves' median fell by 8%, or 2.2 ms, which is less than the old runs' range of 3.5 ms. The pairs changed by -13%,
+-14% and +6%. The store's median rose by 3.5 ms, so the total did not fall. The p99 is worse in every pair of both modes, and these runs
+do not show why. In the last three of the twelve commands, the roots and the driver also took more CPU time, which suggests contention on
+the host.
 
 ## Failures and wrong guesses
 
