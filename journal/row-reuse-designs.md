@@ -141,5 +141,5 @@ meets a leaf of which the root knows nothing.
   of about 15 s, so the overflows of a real cold start would also leave mirrors without a bit.
 - The 4 GiB cache has hardly begun to evict after 300 s. Once it is full, each insertion brings an eviction, which doubles the
   warm count of changes.
-- E's history is at most 600 s long. A real leaf would list the rows that it holds instead, and E has not been built or timed.
+- E's history is at most 600 s long. E was built later, with a longer journal; [separate-machines.md](separate-machines.md#new-mirrors-read-the-leafs-history) has its figures.
 - There are no hash collisions, hedges, lost frames or byte budgets, and all signatures have the average size.

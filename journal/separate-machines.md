@@ -390,3 +390,99 @@ version 1 and a goal of 55.** The kernel had 55% of the roots' time, 46% of the 
 - **Pauses made the roots forget their leaves' caches,** which [was a fault](row-reuse.md#failures). That probably explains the 75% of
   `mass-rollout.json` on the second set, which followed a pause. Its worst second sent 3.17 MB per request there, and 3.13 MB on the third.
 - **Not run here:** the stock design, release 0.1, `--row-reuse off`, and faults.
+
+## The Raft store, tiles and the shared hedge policy
+
+Five freshly started clusters ran the main job with default settings and unshaped links. The code changed between them, and so did the
+machines' speed, so a difference between two rows is rarely one change's alone. Each row is one run, and none had a wrong score, a silent
+partial response or a stale row. The roofline is a C program that only moves 25 kB frames and spins for 200 µs, run for 15 to 30 s before
+the traffic; its p50 / p99 are means over the roots. Clusters 1 to 3 had one store shard, and the others two, on 12 cores (15 in cluster 1).
+
+| Cluster, roofline | Code | Roots × cores | Rate | Conditions | Complete | p50 / p99, ms | MB sent | Main cause |
+| --- | --- | --- | ---: | --- | ---: | ---: | ---: | --- |
+| 1: 7 / 25 | bb1ef3a | 2 × 8 | 400 | Cold, 15 s of warm-up | 93.9% | 40 / 400 | 1.43 | Root to client |
+| | | | 400 | Warm, no rollouts | 100% of 15,856 | 22 / 52 | 0.97 | |
+| | | | 400 | Warm | 99.57% of 60,265 | 24 / 83 | | Root to client, in two seconds |
+| | | | 500 | No rollouts, BBR to the client | 83.3% | 51 / 396 | 0.96 | Refused, root to client |
+| | | | 500 | No rollouts, Reno to the client | 99.2% | 29 / 112 | 0.91 | Root to client |
+| | | 8 × 2 | 800 | New roots, warm leaves, 60 s of warm-up | 82.9% | 46 / 133 | 1.76 | Refused |
+| | | | 800 | Straight after, no rollouts | 99.55% | 30 / 103 | 1.33 | Leaf |
+| 2: 8 / 24 | fbebae9 | 2 × 8 | 400 | Cold, 60 s of warm-up | 99.25% of 60,081 | 26 / 88 | 0.98 | Refused, root to client |
+| 2: 17 / 69 afterwards | 9ba3ffc | | 400 | Cold, 60 s of warm-up | 75.1% | 53 / 916 | 1.26 | Root to client |
+| | | | 400 | Straight after | 32.8% | 201 / 1,166 | 0.78 | Root to client |
+| 3: 9 / 26 | 2f48d74 | 2 × 8 | 400 | Cold, 60 s of warm-up | 97.4% of 60,081 | 27 / 113 | 0.98 | Fetch, in rollouts |
+| | | 5 × 4 | 800 | New roots, warm leaves, 30 s of warm-up | 90.2% | 41 / 151 | 0.99 | Fetch, in rollouts |
+| | | | 800 | Twice more | 95.6%, 90.2% | 36 / 130, 39 / 139 | 0.97 | Fetch, in rollouts |
+| 4: 12 / 42 | d2e0466 and bf43c8e | 2 × 8 | 400 | Cold, 60 s of warm-up | 97.3% of 60,081 | 27 / 138 | 1.01 | Fetch, in rollouts |
+| | | | 400 | Warm, no rollouts, until a backfill | 100% for 99 s | 22 | | |
+| 4: 12 / 42 at 600 | 7c4cdb7 | 5 × 4 | 600 | Cold, 60 s of warm-up | **99.95% of 61,382** | 25 / 57 | 0.95 | Leaf, in the promotion |
+| | | | 800 | Straight after | 99.06% of 60,962 | 24 / 100 | 0.93 | Leaf, in the promotion |
+| | | | 480 | No rollouts, 13 faults (docs/capacity.md) | 99.998% of 103,084 | 20 / 50 | 0.91 | |
+| | | | 1,200 | 20 s of overload, between 480s | 76.0% in all | 70 / 238 | 1.00 | Root to client |
+| | | 2 × 8 | 300 | New roots, 30 s of warm-up; the host took up to 0.7 cores from one | 93.8% of 61,330 | 33 / 167 | 1.15 | Leaf, fetch |
+| 5: 12 / 41, afterwards 18 / 49 | 8a6949f | 5 × 4 | 600 | Cold, 60 s of warm-up | 95.3% of 61,208 | 44 / 154 | 1.06 | Leaf and fetch, throughout |
+
+On cluster 3, `grpc-baseline` ran on both large roots at once, in steps of 15 s. At 5, 10, 15, 20 and 30 per second, one root lost 0, 0, 0, 0 and 1
+requests, and the other 0, 0, 10, 7 and 44; each completed 56 per second in a closed loop. `--row-reuse off` completed 99.8% of 509 at 20 per
+second, 98.4% of 990 at 40 and 97.2% of 1,478 at 60. The released versions were not run on these clusters.
+
+### Responses waited for TCP, not for the root
+
+The largest cause on cluster 1 was the way from the root to the client. `ss` showed BBR on those sockets, pacing a 176 kB response at
+390 Mbit/s, and real retransmissions. Only the leaves' connections had Reno. Switching the system's default on the roots and the driver took
+500 per second from 83% to 99.2%, in one pair whose first run was also probed and shared its driver with a starting JVM. Roots and store nodes
+now set Reno on their clients' sockets. The store's change had no visible gain by itself: its connections still lost packets.
+
+A path between two of these machines appears to drop packets above about 1 MB in flight. At a loaded round trip of 35 ms that is 30 MB/s,
+which is what one root sends its client at 170 requests per second, and what it reads from the store in a rollout. So more peers help:
+five roots and two shards passed at 600 per second, where two roots did not at 400.
+
+### A failed fetch made the response five times as large
+
+On cluster 2 the hosts became busy, and the system stayed collapsed for 45 s. The first guess was the new admission rule, which had no
+evidence of a full link; [that was true](admission.md), but was only half. An allocation profile showed 50% of the root's garbage in
+`UnscoredCandidate`. When the link delayed a fetch past its timeout, the user's row was missing, and the response listed 900 candidates in
+each of 40 partitions: about 860 kB instead of 176. Those responses filled the link, and delayed the next fetches.
+
+| Option | Verdict |
+| --- | --- |
+| Ranges of candidates in the response | A released client would find NaN scores that `unscored` does not list. |
+| Compress such responses | The client would still parse 36,000 messages, and the root would spend CPU time when it is short of it. |
+| Always list the partition as missing | Changes what small requests get during a store outage, for no gain. |
+| **List it as missing above 4,096 scores** | Chosen. No frame is sent either. |
+
+With this and the bound on the link's backlog, no later run at 400 to 800 per second had a p99 above 171 ms. Their gains were not measured apart.
+
+### New mirrors read the leaf's history
+
+This is [design E](row-reuse-designs.md). The journal grew from 131,072 changes to one per 512 bytes of the cache, and a new mirror starts
+up to twice the leaf's row count before its end. The wire format did not change. Listing the cache's ring instead would cost a cache miss per
+row under the lock, and the index has only 32 bits of each hash. New roots in front of warm leaves sent 1.76 MB per request in their second
+minute, with 91.7% of frames answered in one exchange (8 roots). With history they sent 0.99 MB after 30 s, with 99.97% (5 roots).
+
+### The store on separate machines
+
+Fetch times on cluster 4 at 400 per second without rollouts, from each root's histogram. The first root's machine was the slower one.
+
+| Phase | p50 / p99, ms | Complete |
+| --- | --- | ---: |
+| Nothing else | 6.9 / 20.5 and 4.0 / 11.9 | 100% |
+| One replica delays all that it sends by 40 ms | 5.8 / 17.7 and 3.8 / 9.9 | 100% |
+| One replica catches up from an empty disk | 6.9 / 21.7 and 4.6 / 14.6 | 100% |
+| A new group is written for all 1,000,000 posts in 27 s | 39 / 95 and 24 / 74 | 56% |
+
+The store's machines used 2.8 to 6.7 ms per request with one shard, and 8.3 with two shards on six machines, whose replication and idle
+costs double. Reading rows from RocksDB is half to three quarters of a serving node's time, at 13 to 17 µs per row.
+
+### What remains
+
+- **Cluster 5 failed where cluster 4 passed,** although its roofline was late in only 3 of 18,000 requests. It was not profiled. The client hedged
+  12,670 times against 3,141, which adds load when every root is slow. The only change on the request path between the two builds is the client
+  port's larger HTTP/2 window, which this pair cannot rule out.
+- **A backfill empties every leaf's cache.** A revision covers all of an entity's groups, so a new group that no model reads yet still
+  changes every row's hash. Frames grew to 2.6 MB per request, which two roots' links cannot carry at 400 per second. A hash of only the groups
+  that a signature reads would need a revision per group in the store.
+- **A promotion can make both replicas of a partition cold at once.** Slow start then has no warm replica to prefer. That was all of the loss at
+  600 and nearly all at 800 per second. Replicas could switch a few seconds apart, or a leaf could derive the new rows from the old ones and ask
+  only for the added features. Neither was built.
+- **Two roots are at their links' limit at 400 per second.** About 18 of a frame's 23 kB are user and pair values, which no cache removes.
