@@ -2,10 +2,10 @@ package io.trimfan.root;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import io.trimfan.node.CongestionControl;
 import io.trimfan.node.NodeOptions;
 import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.featurelog.FeatureLogOptions;
-import io.trimfan.transport.netty.CongestionControl;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 

@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.trimfan.cli.node;
 
 import io.trimfan.cli.node.NodeFlags.Switch;
+import io.trimfan.node.CongestionControl;
 import io.trimfan.root.RootOptions;
 import io.trimfan.root.RootServer;
 import io.trimfan.root.engine.RowReuse;
-import io.trimfan.transport.netty.CongestionControl;
 import java.net.URI;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

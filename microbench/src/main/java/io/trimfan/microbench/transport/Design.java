@@ -9,7 +9,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.uring.IoUringIoHandler;
 import io.netty.channel.uring.IoUringServerSocketChannel;
 import io.netty.channel.uring.IoUringSocketChannel;
-import io.trimfan.bench.roofline.CongestionControl;
+import io.trimfan.node.CongestionControl;
 
 /** The product's transport, and designs that each differ from it in one respect. */
 enum Design {

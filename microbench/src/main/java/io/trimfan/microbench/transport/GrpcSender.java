@@ -9,8 +9,8 @@ import io.grpc.stub.StreamObserver;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
-import io.trimfan.bench.roofline.CongestionControl;
 import io.trimfan.bench.roofline.RequestSender;
+import io.trimfan.node.CongestionControl;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 

@@ -126,9 +126,7 @@ final class LinearKernels {
                             .add(FLOAT16_EXPONENT_OFFSET)
                             .reinterpretAsFloats();
                     // This is less than normal only for a subnormal input. Rescaling by multiplication would be
-                    // shorter,
-                    // but
-                    // has subnormal float32 operands, which some CPUs handle in microcode.
+                    // shorter, but has subnormal float32 operands, which some CPUs handle in microcode.
                     FloatVector subnormal = normal.add(normal).sub(FLOAT16_MIN_NORMAL);
                     normal.reinterpretAsInts()
                             .min(subnormal.reinterpretAsInts())

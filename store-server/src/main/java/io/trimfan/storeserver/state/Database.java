@@ -70,8 +70,7 @@ final class Database implements AutoCloseable {
         this.directory = directory;
         this.failureListener = failureListener;
         // Packed rows hardly compress. Uncompressed blocks are read in place from the page cache, which is cheaper than
-        // a
-        // block cache even when that hits. See journal/raft-store.md.
+        // a block cache even when that hits. See journal/raft-store.md.
         try (BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
                 Options options = new Options()) {
             options.setCreateIfMissing(true)

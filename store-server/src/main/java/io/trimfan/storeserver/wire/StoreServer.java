@@ -1,9 +1,9 @@
 package io.trimfan.storeserver.wire;
 
 import com.google.common.net.HostAndPort;
+import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
 import io.trimfan.storeserver.state.ShardReplica;
-import io.trimfan.transport.netty.CongestionControl;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
 

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import io.trimfan.node.CongestionControl;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.LinkListener;

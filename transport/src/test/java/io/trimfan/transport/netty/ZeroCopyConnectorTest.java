@@ -10,6 +10,7 @@ import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
+import io.trimfan.node.CongestionControl;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;

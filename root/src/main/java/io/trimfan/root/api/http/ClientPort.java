@@ -33,9 +33,8 @@ public final class ClientPort implements AutoCloseable {
     // gRPC clients reset each call that expires. Armeria's default, 400 a minute, would disconnect them under overload.
     private static final int MAX_RESETS_PER_SECOND = 20_000;
     // Flow control delays bodies but not headers, which start the deadline. With Armeria's default, 1 MiB, the bodies
-    // of a
-    // burst queue in the client, where admission cannot see them. BodyReader limits the memory. See
-    // journal/admission.md.
+    // of a burst queue in the client, where admission cannot see them. BodyReader limits the memory.
+    // See journal/admission.md.
     private static final int CONNECTION_WINDOW_BYTES = 16 << 20;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration DRAIN_QUIET_PERIOD = Duration.ofMillis(200);

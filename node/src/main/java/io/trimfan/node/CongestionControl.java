@@ -1,10 +1,13 @@
-package io.trimfan.transport.netty;
+package io.trimfan.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
+import io.netty.channel.unix.UnixChannel;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +25,18 @@ public record CongestionControl(@Nullable String name) {
 
     /** Has no effect on other systems than Linux. */
     public void applyTo(Channel channel) {
-        if (name != null && channel instanceof EpollSocketChannel) {
-            ByteBuffer value = UTF_8.encode(name);
-            channel.config()
-                    .setOption(
-                            new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, value.remaining()),
-                            value);
+        if (name != null && channel instanceof SocketChannel && channel instanceof UnixChannel) {
+            channel.config().setOption(getOption(), encodeName());
         }
+    }
+
+    /** Returns the channel option whose value is {@link #encodeName}. Neither applies to {@link #SYSTEM}. */
+    public ChannelOption<ByteBuffer> getOption() {
+        return new RawUnixChannelOption(
+                "TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, encodeName().remaining());
+    }
+
+    public ByteBuffer encodeName() {
+        return UTF_8.encode(requireNonNull(name));
     }
 }
