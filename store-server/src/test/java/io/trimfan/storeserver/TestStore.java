@@ -89,7 +89,7 @@ public final class TestStore implements AutoCloseable {
     StoreNodeOptions getOptions(int nodeId) {
         StoreMember self = members.computeIfAbsent(nodeId, _ -> StoreMember.parse(nodeId, 0, allocateAddress(), false));
         return new StoreNodeOptions(
-                self, founders, getDirectory(nodeId), "127.0.0.1", credentials, snapshotBytes, voteGuard);
+                self, founders, getDirectory(nodeId), "127.0.0.1", credentials, 16 << 20, snapshotBytes, voteGuard);
     }
 
     /** Starts the founders, and waits until they can write. */

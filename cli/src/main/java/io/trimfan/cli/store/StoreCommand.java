@@ -2,11 +2,13 @@ package io.trimfan.cli.store;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.StoreNode;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -56,6 +58,14 @@ public final class StoreCommand implements Callable<Integer> {
             description = "Tokens and TLS files. Required beyond loopback.")
     private @Nullable Path credentialsFile;
 
+    @Option(
+            names = "--row-cache-megabytes",
+            paramLabel = "N",
+            description =
+                    "The limit on the cache of rows, which is outside the heap. Default: a quarter of the memory.")
+    private long rowCacheMegabytes =
+            (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 4) >> 20;
+
     // Fault tests lower this, so that short runs purge the log and install snapshots.
     @Option(names = "--snapshot-megabytes", hidden = true)
     private int snapshotMegabytes = 256;
@@ -74,6 +84,7 @@ public final class StoreCommand implements Callable<Integer> {
                 dataDirectory,
                 host,
                 Credentials.load(credentialsFile),
+                rowCacheMegabytes << 20,
                 (long) snapshotMegabytes << 20,
                 !voteGuardDisabled));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));

@@ -6,25 +6,27 @@ import com.google.common.base.Stopwatch;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.RowPacker;
 import io.trimfan.bench.workload.Workload;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.store.BulkWriter;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * Loads the main job's candidates into a scratch store, then fetches their cache misses through two clients while
+ * Loads the main job's candidates into a scratch store, then fetches their cache misses through five clients while
  * updates run. Arguments: {@code URI FETCHES_PER_SECOND [SERVER_PID...]}.
  */
 public final class StoreMeasurement {
-    static final int ROW_COUNT = 1_000_000;
+    static final int ROW_COUNT = Integer.getInteger("rowCount", 1_000_000);
     static final int IDS_PER_FETCH = 170;
+    private static final int CLIENT_COUNT = 5;
     private static final int ROWS_PER_WRITE = 1000;
     private static final int UPDATES_PER_SECOND = 2000;
     private static final int DISTINCT_ROW_COUNT = 10_000;
@@ -35,29 +37,35 @@ public final class StoreMeasurement {
         int fetchesPerSecond = Integer.parseInt(arguments[1]);
         List<ProcessHandle> servers = OpenLoop.findProcesses(List.of(arguments).subList(2, arguments.length));
         LongFunction<EntityWrite> writeFactory = createWriteFactory();
-        try (FeatureStore first = FeatureStore.open(arguments[0]);
-                FeatureStore second = FeatureStore.open(arguments[0])) {
-            loadRows(first, writeFactory);
-            for (String phase : List.of("warm-up", "measured")) {
-                int seconds = phase.equals("measured") ? 15 : 8;
-                CompletableFuture<String> updates = CompletableFuture.supplyAsync(() -> OpenLoop.runOperations(
-                        UPDATES_PER_SECOND,
-                        seconds,
-                        servers,
-                        random -> first.writeRows(CANDIDATE, List.of(writeFactory.apply(random.nextLong(ROW_COUNT))))));
-                String fetches = OpenLoop.runOperations(
-                        fetchesPerSecond,
-                        seconds,
-                        servers,
-                        random -> (random.nextBoolean() ? first : second)
-                                .fetchRows(
-                                        CANDIDATE,
-                                        random.longs(IDS_PER_FETCH, 0, ROW_COUNT)
-                                                .toArray())
-                                .thenAccept(rows -> Arrays.stream(rows).forEach(Objects::requireNonNull)));
-                System.out.printf("%s fetches: %s%n%s updates: %s%n", phase, fetches, phase, updates.join());
-            }
+        List<FeatureStore> clients = Stream.generate(() -> FeatureStore.open(arguments[0]))
+                .limit(CLIENT_COUNT)
+                .toList();
+        loadRows(clients.getFirst(), writeFactory);
+        for (String phase : List.of("warm-up", "measured")) {
+            int seconds = phase.equals("measured") ? 30 : 20;
+            CompletableFuture<String> updates = CompletableFuture.supplyAsync(() -> OpenLoop.runOperations(
+                    UPDATES_PER_SECOND,
+                    seconds,
+                    servers,
+                    random -> clients.get(random.nextInt(CLIENT_COUNT))
+                            .writeRows(CANDIDATE, List.of(writeFactory.apply(random.nextLong(ROW_COUNT))))));
+            String fetches = OpenLoop.runOperations(
+                    fetchesPerSecond,
+                    seconds,
+                    servers,
+                    random -> clients
+                            .get(random.nextInt(CLIENT_COUNT))
+                            .fetchRecentRows(EntityKey.listKeys(
+                                    CANDIDATE,
+                                    random.longs(IDS_PER_FETCH, 0, ROW_COUNT).toArray()))
+                            .stream()
+                            .map(part -> part.result()
+                                    .thenAccept(reads -> reads.forEach(read -> Objects.requireNonNull(read.row()))))
+                            .reduce(CompletableFuture::allOf)
+                            .orElseThrow());
+            System.out.printf("%s fetches: %s%n%s updates: %s%n", phase, fetches, phase, updates.join());
         }
+        clients.forEach(FeatureStore::close);
     }
 
     static LongFunction<EntityWrite> createWriteFactory() {

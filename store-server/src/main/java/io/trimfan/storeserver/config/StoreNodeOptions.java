@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  * @param self one of the {@code founders}, or a node that starts as a listener
  * @param founders the voters that the store is created with, in order of ID
  * @param host the address to listen on
+ * @param cacheBytes the limit on the memory of the row cache
  * @param snapshotBytes how much log is applied between two snapshots
  * @param voteGuard false only to show that a check detects lost writes
  */
@@ -24,6 +25,7 @@ public record StoreNodeOptions(
         Path dataDirectory,
         String host,
         Credentials credentials,
+        long cacheBytes,
         long snapshotBytes,
         boolean voteGuard) {
     public static final int VOTERS_PER_SHARD = 3;
@@ -35,6 +37,9 @@ public record StoreNodeOptions(
             throw invalidArgument(
                     "shard=%d, expected 0 to %d",
                     self.shard(), founders.getLast().shard());
+        }
+        if (cacheBytes < 0) {
+            throw invalidArgument("cacheBytes=%d, expected at least 0", cacheBytes);
         }
         if (snapshotBytes < 0) {
             throw invalidArgument("snapshotBytes=%d, expected at least 0", snapshotBytes);

@@ -78,7 +78,8 @@ public final class RaftReplica implements AutoCloseable {
         proofs = new ProofTracker(events::reportProgress);
         peers = new ShardPeers(identity, options.founders(), client);
         sender = new RaftSender(peers, guard);
-        stateMachine = new ShardStateMachine(rowsDirectory, new StateMachineListener(proofs, events, client, failure));
+        stateMachine = new ShardStateMachine(
+                rowsDirectory, options.cacheBytes(), new StateMachineListener(proofs, events, client, failure));
         division = RatisServers.startServer(options, identity, raftDirectory, stateMachine, sender);
         RatisClient ratis =
                 new RatisClient(division.getRaftServer(), division.getMemberId().getGroupId());

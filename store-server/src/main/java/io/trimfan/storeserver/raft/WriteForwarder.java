@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Queues;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
@@ -37,6 +38,14 @@ public final class WriteForwarder implements AutoCloseable {
     private static final int QUEUED_BATCH_OVERHEAD_BYTES = 512;
     private static final int TARGET_ENTRY_BYTES = 2 << 20;
     private static final int MAX_ENTRIES_IN_FLIGHT = 3;
+
+    /**
+     * An entry costs a shard three fsyncs and a dozen messages however small it is, so one below {@link #SMALL_ENTRY_BYTES}
+     * delays the next. A single client commits no more often anyway.
+     */
+    private static final Duration SMALL_ENTRY_INTERVAL = Duration.ofMillis(10);
+
+    private static final int SMALL_ENTRY_BYTES = 256 << 10;
 
     /** A leader appends an empty entry this often. It shows that writes work, and advances the state machine's clock. */
     private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
@@ -101,8 +110,13 @@ public final class WriteForwarder implements AutoCloseable {
                 entryPermits.release();
                 continue;
             }
-            Supplier<byte[]> results = proposeEntry(ByteStrings.join(Lists.transform(batches, QueuedBatch::bytes)));
+            long startNanos = System.nanoTime();
+            byte[] joinedBatches = ByteStrings.join(Lists.transform(batches, QueuedBatch::bytes));
+            Supplier<byte[]> results = proposeEntry(joinedBatches);
             Tasks.EXECUTOR.execute(() -> completeBatches(batches, results));
+            if (!isTick && joinedBatches.length < SMALL_ENTRY_BYTES) {
+                Uninterruptibles.sleepUninterruptibly(SMALL_ENTRY_INTERVAL.minusNanos(System.nanoTime() - startNanos));
+            }
         }
     }
 

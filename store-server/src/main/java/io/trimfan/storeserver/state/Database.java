@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,9 +65,10 @@ final class Database implements AutoCloseable {
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final WriteOptions writeOptions;
     private final RocksDB rocks;
+    private final EntityCache cache;
 
     /** Opens or creates a database, and verifies all of its files. {@code failureListener} hears of later errors. */
-    Database(Path directory, Consumer<Throwable> failureListener) throws IOException {
+    Database(Path directory, long cacheBytes, Consumer<Throwable> failureListener) throws IOException {
         this.directory = directory;
         this.failureListener = failureListener;
         // Packed rows hardly compress. Uncompressed blocks are read in place from the page cache, which is cheaper than
@@ -90,6 +92,7 @@ final class Database implements AutoCloseable {
         } catch (RocksDBException e) {
             throw new IOException("cannot open the rows: " + e.getMessage(), e);
         }
+        cache = new EntityCache(cacheBytes);
         writeOptions = new WriteOptions().setDisableWAL(true);
         try {
             rocks.verifyChecksum();
@@ -108,41 +111,68 @@ final class Database implements AutoCloseable {
     }
 
     byte @Nullable [] readValue(byte[] key) {
+        byte[] cached = Keys.isEntity(key) ? cache.findValue(key) : null;
         try {
-            return rocks.get(key);
+            return cached != null ? cached : rocks.get(key);
         } catch (RocksDBException e) {
             throw reportFailure(e);
         }
     }
 
-    /** Returns null for each key without a value. Throws if the values have more than {@code maxBytes}. */
-    byte[] @Nullable [] readValues(List<byte[]> keys, long maxBytes) {
+    /** Returns null for each entity without a value. Throws if the values have more than {@code maxBytes}. */
+    byte[] @Nullable [] readEntities(List<byte[]> keys, long maxBytes) {
         byte[] @Nullable [] values = new byte[keys.size()][];
-        try (ReadOptions options = new ReadOptions().setValueSizeSoftLimit(maxBytes)) {
-            List<byte[]> batch = keys.isEmpty() ? List.of() : rocks.multiGetAsList(options, keys);
-            long byteCount = 0;
-            for (int index = 0; index < values.length; index++) {
-                // multiGetAsList also returns null for a damaged block and past the limit. Only get throws.
-                byte[] value = batch.get(index) != null ? batch.get(index) : rocks.get(keys.get(index));
+        List<CacheMiss> misses = new ArrayList<>();
+        long byteCount = 0;
+        for (int index = 0; index < values.length && byteCount <= maxBytes; index++) {
+            byte[] value = cache.findValue(keys.get(index));
+            if (value == null) {
+                misses.add(new CacheMiss(index, cache.getWriteCount(keys.get(index))));
+            } else {
                 values[index] = value;
-                byteCount += value == null ? 0 : value.length;
-                if (byteCount > maxBytes) {
-                    throw new TrimfanException(
-                            Code.TOO_LARGE, "%d rows have more than the limit of %d bytes", keys.size(), maxBytes);
+                byteCount += value.length;
+            }
+        }
+        if (!misses.isEmpty() && byteCount <= maxBytes) {
+            byteCount += readMisses(keys, misses, values, maxBytes - byteCount);
+        }
+        if (byteCount > maxBytes) {
+            throw new TrimfanException(
+                    Code.TOO_LARGE, "%d rows have more than the limit of %d bytes", keys.size(), maxBytes);
+        }
+        return values;
+    }
+
+    private record CacheMiss(int index, long writeCount) {}
+
+    /** Fills {@code values} and the cache, and returns the bytes read. It stops once they exceed {@code maxBytes}. */
+    private long readMisses(List<byte[]> keys, List<CacheMiss> misses, byte[] @Nullable [] values, long maxBytes) {
+        List<byte[]> missingKeys =
+                misses.stream().map(miss -> keys.get(miss.index)).toList();
+        try (ReadOptions options = new ReadOptions().setValueSizeSoftLimit(maxBytes)) {
+            List<byte[]> batch = rocks.multiGetAsList(options, missingKeys);
+            long byteCount = 0;
+            for (int index = 0; index < batch.size() && byteCount <= maxBytes; index++) {
+                // multiGetAsList also returns null for a damaged block and past the limit. Only get throws.
+                byte[] value = batch.get(index) != null ? batch.get(index) : rocks.get(missingKeys.get(index));
+                if (value != null) {
+                    values[misses.get(index).index] = value;
+                    byteCount += value.length;
+                    cache.fillValue(missingKeys.get(index), value, misses.get(index).writeCount);
                 }
             }
-            return values;
+            return byteCount;
         } catch (RocksDBException e) {
             throw reportFailure(e);
         }
     }
 
-    /** Atomically stores {@code values} by key. An empty value deletes its key. */
+    /** Atomically stores {@code values} by key, each of which wraps a whole array. An empty value deletes its key. */
+    @SuppressWarnings("ByteBufferBackingArray")
     void writeValues(Map<ByteBuffer, byte[]> values) {
         try (WriteBatch batch = new WriteBatch()) {
             for (Map.Entry<ByteBuffer, byte[]> entry : values.entrySet()) {
-                byte[] key = new byte[entry.getKey().remaining()];
-                entry.getKey().get(0, key);
+                byte[] key = entry.getKey().array();
                 if (entry.getValue().length == 0) {
                     batch.delete(key);
                 } else {
@@ -153,6 +183,11 @@ final class Database implements AutoCloseable {
         } catch (RocksDBException e) {
             throw reportFailure(e);
         }
+        values.forEach((key, value) -> {
+            if (Keys.isEntity(key.array())) {
+                cache.writeValue(key.array(), value);
+            }
+        });
     }
 
     /** Writes a durable copy, mostly of hard links, and returns its last entry. Writes may continue meanwhile. */
@@ -231,6 +266,7 @@ final class Database implements AutoCloseable {
         if (referenceCount.decrementAndGet() == 0) {
             rocks.close();
             writeOptions.close();
+            cache.close();
             try {
                 FileUtils.deleteFully(directory);
             } catch (IOException e) {

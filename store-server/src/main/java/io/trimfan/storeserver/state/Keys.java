@@ -79,7 +79,19 @@ final class Keys {
     }
 
     static Scope getScope(byte[] entityKey) {
-        return decodeScope(entityKey[1]);
+        return decodeScope(getScopeCode(entityKey));
+    }
+
+    static byte getScopeCode(byte[] entityKey) {
+        return entityKey[1];
+    }
+
+    static int getHash(byte[] entityKey) {
+        return ByteBuffer.wrap(entityKey).getInt(2);
+    }
+
+    static boolean isEntity(byte[] key) {
+        return key[0] == ENTITY_PREFIX[0];
     }
 
     static byte encodeScope(Scope scope) {

@@ -22,7 +22,7 @@ public final class ShardReader implements AutoCloseable {
 
     public byte[] @Nullable [] readRows(Scope[] scopes, long[] ids) {
         byte[] @Nullable [] rows = new byte[ids.length][];
-        byte[] @Nullable [] values = database.readValues(
+        byte[] @Nullable [] values = database.readEntities(
                 IntStream.range(0, ids.length)
                         .mapToObj(index -> Keys.ofEntity(scopes[index], ids[index]))
                         .toList(),

@@ -45,6 +45,7 @@ public final class ShardStateMachine extends BaseStateMachine {
     }
 
     private final Path rowsDirectory;
+    private final long cacheBytes;
     private final Listener listener;
     private final AtomicLong bytesSinceCheckpoint = new AtomicLong();
 
@@ -56,8 +57,9 @@ public final class ShardStateMachine extends BaseStateMachine {
     private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
 
     /** Everything in {@code rowsDirectory} is temporary. It must be on the file system of the Raft log. */
-    public ShardStateMachine(Path rowsDirectory, Listener listener) {
+    public ShardStateMachine(Path rowsDirectory, long cacheBytes, Listener listener) {
         this.rowsDirectory = rowsDirectory;
+        this.cacheBytes = cacheBytes;
         this.listener = listener;
     }
 
@@ -77,7 +79,7 @@ public final class ShardStateMachine extends BaseStateMachine {
         if (snapshot != null) {
             SnapshotFiles.copySnapshot(snapshot, directory);
         }
-        Database loaded = new Database(directory, listener::onFailure);
+        Database loaded = new Database(directory, cacheBytes, listener::onFailure);
         try (loaded) {
             EntryApplier newApplier =
                     new EntryApplier(loaded, ChangeHistory.DEFAULT_MAX_ENTITY_COUNT, listener::onChanges);

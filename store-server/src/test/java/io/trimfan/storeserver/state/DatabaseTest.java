@@ -3,6 +3,7 @@ package io.trimfan.storeserver.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.core.feature.Scope;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ final class DatabaseTest {
     private static final int VALUE_BYTES = 1000;
 
     private final List<byte[]> keys = IntStream.range(0, 100)
-            .mapToObj(index -> new byte[] {100, (byte) index})
+            .mapToObj(index -> Keys.ofEntity(Scope.CANDIDATE, index))
             .toList();
     private final List<Throwable> failures = new ArrayList<>();
 
@@ -36,18 +37,22 @@ final class DatabaseTest {
 
     @BeforeEach
     void fillDatabase() throws IOException {
-        database = new Database(directory.resolve("rows"), failures::add);
-        keys.forEach(key -> database.writeValues(Map.of(ByteBuffer.wrap(key), new byte[VALUE_BYTES])));
-        var _ = database.createCheckpoint(directory.resolve("checkpoint"));
+        try (Database source = new Database(directory.resolve("source"), 0, failures::add)) {
+            keys.forEach(key -> source.writeValues(Map.of(ByteBuffer.wrap(key), new byte[VALUE_BYTES])));
+            var _ = source.createCheckpoint(directory.resolve("rows"));
+        }
+        database = new Database(directory.resolve("rows"), 0, failures::add);
     }
 
     @Test
     void readPastTheLimitIsRefusedAndIsNoDiskFailure() {
-        assertThat(Arrays.asList(database.readValues(keys, 100 * VALUE_BYTES + 1)))
+        assertThatThrownBy(() -> database.readEntities(keys, 10 * VALUE_BYTES))
+                .hasMessageContaining("more than the limit");
+        assertThat(Arrays.asList(database.readEntities(keys, 100 * VALUE_BYTES + 1)))
                 .hasSize(100)
                 .doesNotContainNull();
 
-        assertThatThrownBy(() -> database.readValues(keys, 10 * VALUE_BYTES))
+        assertThatThrownBy(() -> database.readEntities(keys, 10 * VALUE_BYTES))
                 .hasMessageContaining("more than the limit");
         assertThat(failures).isEmpty();
     }
@@ -65,7 +70,7 @@ final class DatabaseTest {
             table.writeLong(-1);
         }
 
-        assertThatThrownBy(() -> database.readValues(keys, Long.MAX_VALUE)).hasMessageContaining("disk failed");
+        assertThatThrownBy(() -> database.readEntities(keys, Long.MAX_VALUE)).hasMessageContaining("disk failed");
         assertThat(failures).hasSize(1);
     }
 }

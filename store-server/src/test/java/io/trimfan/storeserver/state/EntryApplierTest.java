@@ -37,7 +37,7 @@ final class EntryApplierTest {
 
     @BeforeEach
     void openDatabase(@TempDir Path directory) throws IOException {
-        database = new Database(directory.resolve("rows"), _ -> {});
+        database = new Database(directory.resolve("rows"), 0, _ -> {});
         applier = new EntryApplier(database, MAX_HISTORY_ENTITY_COUNT, _ -> {});
     }
 
