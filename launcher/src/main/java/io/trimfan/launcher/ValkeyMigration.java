@@ -6,6 +6,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.ingest.transfer.EntityCounts;
 import io.trimfan.ingest.transfer.StoreTransfer;
+import io.trimfan.node.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -45,7 +46,8 @@ public final class ValkeyMigration {
             ClusterLayout layout =
                     oldLayout.replaceStore(oldLayout.spec().copyWith(path, newStore, /* detached= */ false), ports);
             ClusterFile target = startEmptyStore(layout, servers);
-            EntityCounts counts = StoreTransfer.copyStores(sourceUris, target.featureStore(), target.loadCredentials());
+            EntityCounts counts = StoreTransfer.copyStores(
+                    sourceUris, Credentials.NONE, target.featureStore(), target.loadCredentials());
             directory.writeManifest(layout.spec().copyWith(path, newStore, /* detached= */ true), layout.nodes());
             return Optional.of(counts);
         } catch (IOException e) {

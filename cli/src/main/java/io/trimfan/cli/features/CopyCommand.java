@@ -4,7 +4,9 @@ import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.ingest.transfer.EntityCounts;
 import io.trimfan.ingest.transfer.StoreTransfer;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +24,18 @@ final class CopyCommand implements Runnable {
     @Option(names = "--to", required = true, paramLabel = "URI", description = "An empty store.")
     private String targetUri;
 
+    @Option(
+            names = "--from-credentials",
+            paramLabel = "FILE",
+            description = "For a source that is not the cluster's store.")
+    private @Nullable Path sourceCredentialsFile;
+
+    @Option(
+            names = "--to-credentials",
+            paramLabel = "FILE",
+            description = "For a target that is not the cluster's store.")
+    private @Nullable Path targetCredentialsFile;
+
     @Mixin
     private ClusterOption cluster;
 
@@ -30,7 +44,11 @@ final class CopyCommand implements Runnable {
 
     @Override
     public void run() {
-        EntityCounts counts = StoreTransfer.copyStores(List.of(sourceUri), targetUri, cluster.loadCredentials());
+        EntityCounts counts = StoreTransfer.copyStores(
+                List.of(sourceUri),
+                cluster.loadStoreCredentials(sourceUri, sourceCredentialsFile),
+                targetUri,
+                cluster.loadStoreCredentials(targetUri, targetCredentialsFile));
         output.printResult(counts, () -> output.printLine("Copied and verified %s.", counts));
     }
 }

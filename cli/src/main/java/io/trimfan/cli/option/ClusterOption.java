@@ -34,6 +34,15 @@ public final class ClusterOption {
         return file == null ? Credentials.NONE : readClusterFile().loadCredentials();
     }
 
+    /** Returns the credentials in {@code credentialsFile}. Without one, only the cluster's own store gets the cluster's. */
+    public Credentials loadStoreCredentials(String storeUri, @Nullable Path credentialsFile) {
+        if (credentialsFile != null || file == null) {
+            return Credentials.load(credentialsFile);
+        }
+        ClusterFile cluster = readClusterFile();
+        return cluster.featureStore().equals(storeUri) ? cluster.loadCredentials() : Credentials.NONE;
+    }
+
     public RegistryClient connectRegistry() {
         ClusterFile cluster = readClusterFile();
         return RegistryClient.connect(cluster.registry(), cluster.loadCredentials());

@@ -21,14 +21,8 @@ public final class StoreSelection {
         return cluster;
     }
 
-    /** Returns the credentials of {@code --credentials}, or else those of the selected cluster, if any. */
     public Credentials loadCredentials() {
-        return credentialsFile != null ? Credentials.load(credentialsFile) : cluster.loadCredentials();
-    }
-
-    /** Like {@link #loadCredentials}, but never sends the cluster's credentials to another store. */
-    public Credentials loadAdminCredentials() {
-        return storeUri != null ? Credentials.load(credentialsFile) : loadCredentials();
+        return cluster.loadStoreCredentials(getUri(), credentialsFile);
     }
 
     public String getUri() {

@@ -17,7 +17,7 @@ final class StoreUriOption {
 
     /** For a replicated store. */
     StoreAdministration createAdministration() {
-        return new StoreAdministration(ReplicatedUri.parse(store.getUri()), store.loadAdminCredentials());
+        return new StoreAdministration(ReplicatedUri.parse(store.getUri()), store.loadCredentials());
     }
 
     /** For a Valkey or Redis server. */

@@ -67,8 +67,9 @@ public final class StoreTransfer {
     }
 
     /** Fills an empty store from others, no two of which have the same entity. Fails if they change meanwhile. */
-    public static EntityCounts copyStores(List<String> sourceUris, String targetUri, Credentials credentials) {
-        return fillStore(() -> SourceScan.open(sourceUris, credentials), targetUri, credentials);
+    public static EntityCounts copyStores(
+            List<String> sourceUris, Credentials sourceCredentials, String targetUri, Credentials targetCredentials) {
+        return fillStore(() -> SourceScan.open(sourceUris, sourceCredentials), targetUri, targetCredentials);
     }
 
     static EntityCounts fillStore(Supplier<StoreScan> source, String targetUri, Credentials credentials) {

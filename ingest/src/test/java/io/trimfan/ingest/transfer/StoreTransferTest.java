@@ -48,7 +48,8 @@ class StoreTransferTest {
         writeEveryKindOfEntity(source);
 
         assertThat(List.of(
-                        StoreTransfer.copyStores(List.of(getUri("source")), getUri("copy"), Credentials.NONE),
+                        StoreTransfer.copyStores(
+                                List.of(getUri("source")), Credentials.NONE, getUri("copy"), Credentials.NONE),
                         StoreTransfer.createBackup(getUri("copy"), directory.resolve("backup"), Credentials.NONE),
                         restoreBackup()))
                 .containsOnly(new EntityCounts(1, 2999, 1));
@@ -107,10 +108,11 @@ class StoreTransferTest {
 
     @Test
     void copyRefusesAMissingSourceAndAFilledTarget() {
-        assertThatThrownBy(() -> StoreTransfer.copyStores(List.of(getUri("typo")), getUri("target"), Credentials.NONE))
+        assertThatThrownBy(() -> StoreTransfer.copyStores(
+                        List.of(getUri("typo")), Credentials.NONE, getUri("target"), Credentials.NONE))
                 .hasMessageContaining("does not exist");
-        assertThatThrownBy(
-                        () -> StoreTransfer.copyStores(List.of(getUri("target")), getUri("source"), Credentials.NONE))
+        assertThatThrownBy(() -> StoreTransfer.copyStores(
+                        List.of(getUri("target")), Credentials.NONE, getUri("source"), Credentials.NONE))
                 .hasMessageContaining("is not empty");
     }
 
