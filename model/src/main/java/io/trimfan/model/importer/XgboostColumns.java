@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** The training columns of an XGBoost model: their names, and the category lists that the file has kept. */
 final class XgboostColumns {
     private final List<String> names;
-    private final int[] version;
     private final ImportOptions options;
     private final boolean isZeroMissing;
     /** One entry per column, or none if the file has no lists. */
@@ -29,7 +28,6 @@ final class XgboostColumns {
 
     XgboostColumns(XgboostDocument document, @Nullable Categories categories, int columnCount, ImportOptions options) {
         names = document.learner().featureNames();
-        version = document.version();
         this.options = options;
         isZeroMissing = options.zeros() == Zeros.MISSING;
         lists = categories == null ? List.of() : categories.enc();
@@ -91,12 +89,11 @@ final class XgboostColumns {
         Optional<Ambiguity> ambiguousList = readColumns.stream()
                 .filter(column ->
                         options.intactCategories() == null && CategoryLists.isStringColumn(getName(column), catalog))
-                .filter(column ->
-                        !XgboostStringLists.isEvidentlyIntact(CategoryLists.toStrings(getStrings(column)), version))
+                .filter(column -> !XgboostStringLists.isEvidentlyIntact(CategoryLists.toStrings(getStrings(column))))
                 .findFirst()
                 .map(column -> new Ambiguity(
                         ("XGBoost before 3.4 splits a pandas list of non-ASCII categories at wrong offsets, and feature '%.300s'"
-                                        + " has %.300s. Train with a later version, or confirm that every list is right")
+                                        + " has %.300s. The file does not show whether that happened. Confirm that every list is right")
                                 .formatted(getName(column), getStrings(column)),
                         List.of(ImportOptions.INTACT_CATEGORIES)));
         return Stream.of(missingList, numberTexts, ambiguousList)

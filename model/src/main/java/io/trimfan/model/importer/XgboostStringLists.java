@@ -14,12 +14,15 @@ import java.util.List;
  *
  * <p>The file holds the strings' UTF-8 bytes and their offsets. For pandas input, XGBoost before 3.4 counts the offsets in
  * characters, so that "München", "Berlin" is saved as "Münche", "nBerli". For Arrow and Polars input it counts bytes. The
- * file does not name the input, so the evidence is where the offsets fall in the text under each of the two readings.
+ * file does not name the input, and its version is that of the latest save, which does not repair a list. So the only evidence
+ * is the text under each of the two readings.
  */
 final class XgboostStringLists {
-    private static final int[] FIRST_VERSION_WITH_BYTE_OFFSETS = {3, 4};
     /** One offset can fall between two words by chance. */
     private static final int MIN_EVIDENT_OFFSET_COUNT = 2;
+
+    /** Eight wrongly split strings are in order by chance once in 40,320 lists. */
+    private static final int MIN_SORTED_OFFSET_COUNT = 7;
 
     private XgboostStringLists() {}
 
@@ -29,7 +32,7 @@ final class XgboostStringLists {
     }
 
     /** Returns false if the list, which was read with byte offsets, may differ from that of training. */
-    static boolean isEvidentlyIntact(List<String> categories, int[] version) {
+    static boolean isEvidentlyIntact(List<String> categories) {
         String text = String.join("", categories);
         if (CharMatcher.ascii().matchesAllOf(text)) {
             return true;
@@ -49,16 +52,17 @@ final class XgboostStringLists {
                 fitsCharacters &= startsWord(codePoints, offset);
             }
         }
-        // The text outranks the version, because saving a model again with a later version does not repair it.
-        boolean isTextDecisive = disputedCount >= MIN_EVIDENT_OFFSET_COUNT && fitsBytes != fitsCharacters;
-        if (isTextDecisive) {
-            return fitsBytes;
-        }
         // pandas sorts categories, unless the user gives them an order.
-        if (!isSorted(categories) && isSorted(splitAtCharacterOffsets(categories, codePoints))) {
+        List<String> alternative = splitAtCharacterOffsets(categories, codePoints);
+        if (!isSorted(categories) && isSorted(alternative)) {
             return false;
         }
-        return Arrays.compare(version, FIRST_VERSION_WITH_BYTE_OFFSETS) >= 0;
+        boolean hasWordEvidence = disputedCount >= MIN_EVIDENT_OFFSET_COUNT && fitsBytes && !fitsCharacters;
+        // The alternative's last string is truncated, which can break its order.
+        boolean hasOrderEvidence = disputedCount >= MIN_SORTED_OFFSET_COUNT
+                && isSorted(categories)
+                && !isSorted(alternative.subList(0, alternative.size() - 1));
+        return hasWordEvidence || hasOrderEvidence;
     }
 
     private static boolean isSorted(List<String> categories) {

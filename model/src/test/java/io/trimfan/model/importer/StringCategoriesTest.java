@@ -61,7 +61,10 @@ class StringCategoriesTest {
         "2, München Berlin Bonn Hamburg, --intact-categories",
         "2, crêpe paella salad soup, --intact-categories",
         "4, München Berlin Bonn Hamburg, --intact-categories",
-        "4, crêpe paella salad soup, --intact-categories"
+        "4, crêpe paella salad soup, --intact-categories",
+        "4, Berlin Bonn Hamburg München, --intact-categories",
+        "4, soup crêpe salad paella, --intact-categories",
+        "2, crêpeA paellaB saladC soupD, --intact-categories"
     })
     void refusesListWhoseOffsetsCountCharacters(int minorVersion, String words, String expectedMessage)
             throws IOException {
