@@ -121,7 +121,8 @@ public final class ModelGenerator {
         return shuffled.subList(0, Math.min(count, shuffled.size()));
     }
 
-    private static List<GeneratedFeature> createFeatures(String group, int count) {
+    /** Returns {@code count} candidate features of a new group. */
+    public static List<GeneratedFeature> createFeatures(String group, int count) {
         return IntStream.range(0, count)
                 .mapToObj(index -> Feature.of(group + "_" + index, Scope.CANDIDATE, ValueType.FLOAT32))
                 .map(definition -> new GeneratedFeature(definition.withGroup(group), 0, 0))

@@ -68,6 +68,10 @@ public final class RequestGenerator {
         return ids;
     }
 
+    public int getMostPopularCandidate(int epoch) {
+        return candidateIdByEpochAndRank[epoch][0];
+    }
+
     private int[][] shuffleIds(String purpose, int count) {
         int[][] ids = new int[getPopularityEpoch(Double.POSITIVE_INFINITY) + 1][];
         for (int epoch = 0; epoch < ids.length; epoch++) {

@@ -120,13 +120,15 @@ public final class Coordinator implements AutoCloseable {
         rollouts.restoreInitialVersions();
         RequestGenerator generator = new RequestGenerator(workload);
         ClusterMonitor monitor = createMonitor(driverPid);
-        EventRunner eventRunner =
-                new EventRunner(rollouts, fault -> requireNonNull(injector).injectFault(fault));
 
         double origin = BenchClock.getSeconds()
                 + START_DELAY_SECONDS
                 + workload.traffic().warmupSeconds();
         TrialClock clock = new TrialClock(origin, workload.traffic().getDurationSeconds());
+        EventRunner eventRunner = new EventRunner(
+                rollouts,
+                fault -> requireNonNull(injector).injectFault(fault),
+                writes -> featureWriter.runEvent(writes, generator, clock));
         var sampling = monitor.startSampling(clock);
         var updates =
                 CompletableFuture.runAsync(() -> featureWriter.runUpdates(plan, generator, clock), THREAD_PER_TASK);

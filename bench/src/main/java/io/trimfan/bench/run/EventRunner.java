@@ -7,6 +7,7 @@ import com.google.common.collect.PeekingIterator;
 import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Workload;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,13 @@ final class EventRunner {
 
     private final RolloutRunner rollouts;
     private final Consumer<Event.Fault> faultHandler;
+    private final Consumer<Event.Writes> writeHandler;
+    private final List<CompletableFuture<?>> writeEvents = new ArrayList<>();
     private final Map<Integer, CompletableFuture<?>> lastEventByModel = new HashMap<>();
     private final List<String> errors = new CopyOnWriteArrayList<>();
 
-    EventRunner(RolloutRunner rollouts, Consumer<Event.Fault> faultHandler) {
+    EventRunner(RolloutRunner rollouts, Consumer<Event.Fault> faultHandler, Consumer<Event.Writes> writeHandler) {
+        this.writeHandler = writeHandler;
         this.rollouts = rollouts;
         this.faultHandler = faultHandler;
     }
@@ -42,12 +46,17 @@ final class EventRunner {
                     startRollout(
                             rollout, mayRetry, events.hasNext() && events.peek().atSeconds() == event.atSeconds());
                 case Event.Fault fault -> runEvent(fault, () -> faultHandler.accept(fault));
+                case Event.Writes writes ->
+                    writeEvents.add(CompletableFuture.runAsync(
+                            () -> runEvent(writes, () -> writeHandler.accept(writes)),
+                            Thread.ofPlatform().name("writes").daemon()::start));
                 case Event.ShiftPopularity _ -> {
                     // The request generator derives the popularity order from the time.
                 }
             }
         }
         lastEventByModel.values().forEach(CompletableFuture::join);
+        writeEvents.forEach(CompletableFuture::join);
         return errors;
     }
 

@@ -9,12 +9,14 @@ import com.google.common.util.concurrent.Futures;
 import io.trimfan.bench.driver.DrivePlan;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedFeature;
+import io.trimfan.bench.generator.ModelGenerator;
 import io.trimfan.bench.generator.RequestGenerator;
 import io.trimfan.bench.generator.RowPacker;
 import io.trimfan.bench.generator.Seeds;
 import io.trimfan.bench.history.BenchClock;
 import io.trimfan.bench.history.RowWrite;
 import io.trimfan.bench.history.TrialClock;
+import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Traffic;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.feature.Scope;
@@ -26,10 +28,12 @@ import io.trimfan.store.PendingWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -49,6 +53,8 @@ final class FeatureWriter {
     private static final double BACKFILL_SECONDS = 5;
     private static final int MIN_BACKFILL_BATCH_SIZE = 20;
     private static final int MAX_BACKFILL_BATCH_SIZE = 400;
+    // Like a bulk load, a backfill event slows down if the store does.
+    private static final int MAX_PENDING_BATCH_COUNT = 200;
 
     private final Dataset dataset;
     private final FeatureStore store;
@@ -130,6 +136,52 @@ final class FeatureWriter {
                 updateRows(ids, packer);
             }
         }
+    }
+
+    /** Submits the writes of {@code event} on schedule, and does not repeat those that fail. */
+    void runEvent(Event.Writes event, RequestGenerator generator, TrialClock clock) {
+        RowPacker defaultPacker = new RowPacker(dataset.getFeatures(Scope.CANDIDATE));
+        switch (event) {
+            case Event.Backfill backfill -> runBackfill(backfill, defaultPacker, clock);
+            case Event.HotRow(double atSeconds, double updatesPerSecond, double durationSeconds) -> {
+                int[] ids = {generator.getMostPopularCandidate(generator.getPopularityEpoch(atSeconds))};
+                for (double offset = 0;
+                        offset < durationSeconds && clock.waitForSecond(atSeconds + offset);
+                        offset += 1 / updatesPerSecond) {
+                    updateRows(ids, defaultPacker);
+                }
+            }
+        }
+    }
+
+    private void runBackfill(Event.Backfill backfill, RowPacker defaultPacker, TrialClock clock) {
+        Consumer<int[]> batchWriter = ids -> updateRows(ids, defaultPacker);
+        if (backfill.newFeatureCount() > 0) {
+            // The group of an earlier trial would get the values that it already has.
+            String group = "backfill-" + getWriteCount();
+            RowPacker packer = new RowPacker(
+                    GeneratedFeature.sortCanonically(ModelGenerator.createFeatures(group, backfill.newFeatureCount())));
+            batchWriter = ids -> {
+                var _ = backfillRows(ids, group, packer, () -> defaultPacker);
+            };
+        }
+        int batchSize = (int) Math.ceil(backfill.rowsPerSecond() * TICK_SECONDS);
+        int count = generationByCandidate.length;
+        for (int firstId = 0;
+                firstId < count && clock.waitForSecond(backfill.atSeconds() + firstId / backfill.rowsPerSecond());
+                firstId += batchSize) {
+            batchWriter.accept(IntStream.range(firstId, Math.min(firstId + batchSize, count))
+                    .toArray());
+            findEarlierWrite(MAX_PENDING_BATCH_COUNT).ifPresent(CompletableFuture::join);
+        }
+    }
+
+    private synchronized int getWriteCount() {
+        return writes.size();
+    }
+
+    private synchronized Optional<CompletableFuture<RowWrite>> findEarlierWrite(int distance) {
+        return writes.size() < distance ? Optional.empty() : Optional.of(writes.get(writes.size() - distance));
     }
 
     /** Adds a new group to every candidate. Repeats failed batches for as long as {@code mayRetry} is true. */

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Pause.class, name = "pause"),
     @JsonSubTypes.Type(value = Event.Isolate.class, name = "isolate"),
     @JsonSubTypes.Type(value = Event.Slow.class, name = "slow"),
+    @JsonSubTypes.Type(value = Event.Backfill.class, name = "backfill"),
+    @JsonSubTypes.Type(value = Event.HotRow.class, name = "hot_row"),
     @JsonSubTypes.Type(value = Event.ShiftPopularity.class, name = "shift_popularity")
 })
 public sealed interface Event {
@@ -71,6 +73,9 @@ public sealed interface Event {
         @Nullable
         Integer partition();
     }
+
+    /** Feature writes in addition to the traffic's updates. They end with the traffic at the latest. */
+    sealed interface Writes extends Event {}
 
     /** Publishes the model's next version and puts it on {@code percent} of its leaves. */
     record Canary(
@@ -159,6 +164,32 @@ public sealed interface Event {
             implements Fault {
         public Slow {
             checkAtLeast("delay_ms", delayMillis, 0);
+            checkAtLeast("duration_s", durationSeconds, 0);
+        }
+    }
+
+    /** Adds a group that no model reads to every candidate, or with no new features, rewrites the group that all models read. */
+    record Backfill(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+            @JsonProperty(required = true) double rowsPerSecond,
+            int newFeatureCount)
+            implements Writes {
+        public Backfill {
+            checkRange("rows_per_second", rowsPerSecond, 1, 1_000_000);
+            checkAtLeast("new_feature_count", newFeatureCount, 0);
+        }
+    }
+
+    /** Rewrites the most popular candidate repeatedly. */
+    record HotRow(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+            @JsonProperty(required = true) double updatesPerSecond,
+
+            @JsonProperty(value = "duration_s", required = true)
+            double durationSeconds)
+            implements Writes {
+        public HotRow {
+            checkAtLeast("updates_per_second", updatesPerSecond, 1);
             checkAtLeast("duration_s", durationSeconds, 0);
         }
     }
