@@ -3,6 +3,7 @@ package io.trimfan.store;
 import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.valkey.ValkeyServer;
@@ -21,6 +22,7 @@ public final class RecordingListener implements ChangeListener {
     private final Map<Scope, Set<Long>> changedIds =
             Map.of(Scope.USER, new HashSet<>(), Scope.CANDIDATE, new HashSet<>());
     private final List<Proof> proofs = new ArrayList<>();
+    private final List<RowTransition> transitions = new ArrayList<>();
     private final int shardCount;
 
     public RecordingListener(int shardCount) {
@@ -32,6 +34,16 @@ public final class RecordingListener implements ChangeListener {
         for (long id : ids) {
             changedIds.get(scope).add(id);
         }
+    }
+
+    @Override
+    public synchronized void onTransitions(Scope scope, List<RowTransition> newTransitions) {
+        transitions.addAll(newTransitions);
+        ChangeListener.super.onTransitions(scope, newTransitions);
+    }
+
+    public synchronized List<RowTransition> getTransitions() {
+        return List.copyOf(transitions);
     }
 
     @Override

@@ -57,6 +57,16 @@ public final class ChangeRule {
         }
     }
 
+    /** Describes the difference between two states of an entity, for the change feed. */
+    public RowTransition describeTransition(EntityKey key, StoredEntity previous, StoredEntity entity) {
+        Row previousRow = previous.hasRow() && entity.hasRow() ? tryDecode(() -> decodeRow(previous)) : null;
+        Row row = previousRow == null ? null : tryDecode(() -> decodeRow(entity));
+        return previousRow == null || row == null
+                ? RowTransition.ofUnspecified(key)
+                : new RowTransition(
+                        key, previousRow.getRevision(), row.getRevision(), row.findChangedGroups(previousRow));
+    }
+
     private Result applyEvent(StoredEntity previous, EntityChange change, long commitMillis) {
         ByteBuffer parameters = ByteBuffer.wrap(change.content().metadata());
         long eventMillis = parameters.hasRemaining() ? parameters.getLong() : EntityChange.NO_EVENT_TIME;

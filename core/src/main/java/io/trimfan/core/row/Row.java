@@ -1,22 +1,30 @@
 package io.trimfan.core.row;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableSet;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.value.FeatureValue;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One revision of an entity: an immutable, validated view of a stored row's bytes. A row without values has only the
  * revision, the layouts and the size, and every method that reads values throws {@link IllegalStateException}.
+ *
+ * <p>A cache may {@linkplain #advanceRevision advance} a row past a change of groups that nobody reads, without fetching them.
  */
 public final class Row {
     private final long revision;
+    private final long valueRevision;
+    private final Set<String> staleGroups;
     private final GroupLayout[] layouts;
     private final byte @Nullable [] bytes;
     private final int offset;
@@ -27,7 +35,20 @@ public final class Row {
     }
 
     private Row(long revision, GroupLayout[] layouts, byte @Nullable [] bytes, int offset, int size) {
+        this(revision, revision, Set.of(), layouts, bytes, offset, size);
+    }
+
+    private Row(
+            long revision,
+            long valueRevision,
+            Set<String> staleGroups,
+            GroupLayout[] layouts,
+            byte @Nullable [] bytes,
+            int offset,
+            int size) {
         this.revision = revision;
+        this.valueRevision = valueRevision;
+        this.staleGroups = staleGroups;
         this.offset = offset;
         this.size = size;
         this.layouts = layouts;
@@ -50,15 +71,64 @@ public final class Row {
     }
 
     /**
-     * Returns a view of bytes that {@link #copyTo} wrote for a row of this one's shape, without reading them. A null
+     * Returns a view of bytes that {@link #copyTo} wrote for a row of this one's shape and stale groups, without reading them. A null
      * {@code source} gives a row without values.
      */
-    public Row viewSameShape(long rowRevision, byte @Nullable [] source, int sourceOffset, int byteSize) {
-        return new Row(rowRevision, layouts, source, sourceOffset, byteSize);
+    public Row viewSameShape(
+            long rowRevision, long rowValueRevision, byte @Nullable [] source, int sourceOffset, int byteSize) {
+        return new Row(rowRevision, rowValueRevision, staleGroups, layouts, source, sourceOffset, byteSize);
     }
 
     public Row withoutValues() {
-        return viewSameShape(revision, null, 0, size);
+        return viewSameShape(revision, valueRevision, null, 0, size);
+    }
+
+    /** Returns a view of the same bytes as {@code newRevision}, which differs from this one only in {@code changedGroups}. */
+    public Row advanceRevision(long newRevision, Set<String> changedGroups) {
+        Set<String> newStaleGroups = changedGroups.containsAll(staleGroups)
+                ? changedGroups
+                : ImmutableSet.<String>builder()
+                        .addAll(staleGroups)
+                        .addAll(changedGroups)
+                        .build();
+        return new Row(newRevision, valueRevision, newStaleGroups, layouts, bytes, offset, size);
+    }
+
+    /** Returns the revision that the layouts and values were read from. */
+    public long getValueRevision() {
+        return valueRevision;
+    }
+
+    /** Returns the groups that have been written or removed since {@link #getValueRevision}. No model may read them. */
+    public Set<String> getStaleGroups() {
+        return staleGroups;
+    }
+
+    /** Returns the names of the groups that only one of the rows has, or that differ in layout or values. */
+    public Set<String> findChangedGroups(Row other) {
+        Set<String> names = new LinkedHashSet<>();
+        for (GroupLayout layout : other.layouts) {
+            names.add(layout.getGroup().name());
+        }
+        for (int index = 0; index < layouts.length; index++) {
+            String name = layouts[index].getGroup().name();
+            int otherIndex = other.indexOfGroup(name);
+            if (otherIndex >= 0 && viewEncodedGroup(index).equals(other.viewEncodedGroup(otherIndex))) {
+                names.remove(name);
+            } else {
+                names.add(name);
+            }
+        }
+        return names;
+    }
+
+    /** Returns a view of a group as stored: its layout ID, its size and its values. Callers must not modify the bytes. */
+    public ByteBuffer viewEncodedGroup(int groupIndex) {
+        int start = getGroupOffset(groupIndex);
+        return ByteBuffer.wrap(
+                getBytes(),
+                start - RowFormat.GROUP_HEADER_SIZE,
+                RowFormat.GROUP_HEADER_SIZE + RowFormat.getGroupSize(getBytes(), start));
     }
 
     /** Returns an equivalent row whose groups are in order of layout ID, so that rows of equal groups have one shape. */

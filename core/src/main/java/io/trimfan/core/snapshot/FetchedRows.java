@@ -3,6 +3,7 @@ package io.trimfan.core.snapshot;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.trimfan.core.row.Row;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,12 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
     public boolean hasValues(int index) {
         Row row = rows[index];
         return row == null || row.hasValues();
+    }
+
+    /** Whether any row has {@linkplain Row#getStaleGroups stale groups}. */
+    public boolean hasStaleGroups() {
+        return Arrays.stream(rows)
+                .anyMatch(row -> row != null && !row.getStaleGroups().isEmpty());
     }
 
     public BitSet findRowsWithoutValues() {
@@ -105,7 +112,7 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
             if (row != null && row.hasValues()) {
                 byte[] bytes = new byte[row.getByteSize()];
                 row.copyTo(bytes, 0);
-                copies[index] = row.viewSameShape(row.getRevision(), bytes, 0, bytes.length);
+                copies[index] = row.viewSameShape(row.getRevision(), row.getValueRevision(), bytes, 0, bytes.length);
             }
         }
         return new FetchedRows(ids, copies, failedIndexes);

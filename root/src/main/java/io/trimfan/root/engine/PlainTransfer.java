@@ -22,8 +22,11 @@ record PlainTransfer(Signature signature, @Nullable Signature union) implements 
     public Body buildBody(PayloadFactory payloads) {
         PayloadContent content = payloads.describeColumns(signature);
         // The union is left out if a feature that the model does not read would cost a candidate its score.
+        // It is also left out if it has stale groups, which a leaf that has just changed its version might read.
         Signature payloadSignature = union != null
                         && union.containsAll(signature)
+                        && !payloads.getSnapshot().user().hasStaleGroups()
+                        && !payloads.getSnapshot().candidates().hasStaleGroups()
                         && payloads.describeColumns(union).rowCount() == content.rowCount()
                 ? union
                 : signature;

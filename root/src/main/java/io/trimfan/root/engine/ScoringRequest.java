@@ -103,9 +103,12 @@ final class ScoringRequest implements FanOut.Listener {
             startFanOut(FetchedRows.ofFailure(query.userId()), FetchedRows.ofFailure(query.candidateIds()), groups);
             return;
         }
-        ValueDemand demand = restartCount > 0 || query.keepsValues()
-                ? ValueDemand.ALWAYS
-                : context.transfers().predictDemand(targets, avoidedLeafIds, query.candidateIds().length, startNanos);
+        ValueDemand demand = query.keepsValues()
+                ? ValueDemand.EVERY_GROUP
+                : restartCount > 0
+                        ? ValueDemand.ALWAYS
+                        : context.transfers()
+                                .predictDemand(targets, avoidedLeafIds, query.candidateIds().length, startNanos);
         RowCache.RequestLookup lookup =
                 context.rowCache().lookUpRequest(query.userId(), query.candidateIds(), groups, demand, startNanos);
         RowLookup user = lookup.user();

@@ -24,8 +24,12 @@ public record RequiredGroups(List<String> userGroups, List<String> candidateGrou
                 && candidateGroups.containsAll(listGroups(features, Scope.CANDIDATE));
     }
 
+    List<String> getGroups(Scope scope) {
+        return scope == Scope.USER ? userGroups : candidateGroups;
+    }
+
     boolean isSatisfiedBy(Scope scope, Row row) {
-        for (String group : scope == Scope.USER ? userGroups : candidateGroups) {
+        for (String group : getGroups(scope)) {
             if (!row.hasGroup(group)) {
                 return false;
             }

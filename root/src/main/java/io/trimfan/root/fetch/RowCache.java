@@ -3,6 +3,8 @@ package io.trimfan.root.fetch;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.transport.Scheduler;
@@ -73,12 +75,18 @@ public final class RowCache implements ChangeListener {
     /** The two lookups of a scoring request. */
     public record RequestLookup(RowLookup user, RowLookup candidates) {}
 
-    /** Like {@link #lookUpRows}, with one store call for the user and the candidates. {@code demand} applies to the latter. */
+    /** Like {@link #lookUpRows}, with one store call for the user and the candidates. A user always has values. */
     public RequestLookup lookUpRequest(
             long userId, long[] candidateIds, RequiredGroups groups, ValueDemand demand, long nowNanos) {
         List<PendingRow> batch = new ArrayList<>();
         RequestLookup lookup = new RequestLookup(
-                lookUpRows(Scope.USER, new long[] {userId}, groups, ValueDemand.ALWAYS, nowNanos, batch),
+                lookUpRows(
+                        Scope.USER,
+                        new long[] {userId},
+                        groups,
+                        demand.needsEveryGroup() ? demand : ValueDemand.ALWAYS,
+                        nowNanos,
+                        batch),
                 lookUpRows(Scope.CANDIDATE, candidateIds, groups, demand, nowNanos, batch));
         fetcher.fetchRows(batch);
         return lookup;
@@ -96,8 +104,17 @@ public final class RowCache implements ChangeListener {
 
     @Override
     public void onChanges(Scope scope, long[] ids) {
-        changes.increment(ids.length);
-        getCache(scope).markChanged(ids, coverage.get());
+        onTransitions(
+                scope,
+                EntityKey.listKeys(scope, ids).stream()
+                        .map(RowTransition::ofUnspecified)
+                        .toList());
+    }
+
+    @Override
+    public void onTransitions(Scope scope, List<RowTransition> transitions) {
+        changes.increment(transitions.size());
+        getCache(scope).applyTransitions(transitions, coverage.get());
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.root.fetch.CacheEntry.State;
 import java.util.List;
@@ -69,16 +70,16 @@ final class RowLoader {
         }
     }
 
-    /** Returns those of {@code ids} that are popular enough to fetch again before their next use. */
-    long[] markChanged(long[] ids, FeedCoverage coverage) {
+    /** Returns the IDs of the changed rows that are popular enough to fetch again before their next use. */
+    long[] applyTransitions(List<RowTransition> transitions, List<String> requiredGroups, FeedCoverage coverage) {
         synchronized (table) {
-            for (long id : ids) {
-                PendingRow pendingRow = pendingRows.get(id);
+            for (RowTransition transition : transitions) {
+                PendingRow pendingRow = pendingRows.get(transition.key().id());
                 if (pendingRow != null) {
                     pendingRow.changed = true;
                 }
             }
-            return table.markChanged(ids, coverage, clock.getAsLong());
+            return table.applyTransitions(transitions, requiredGroups, coverage, clock.getAsLong());
         }
     }
 }

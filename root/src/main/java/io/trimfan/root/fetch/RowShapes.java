@@ -6,18 +6,21 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Numbers the distinct lists of group layouts, from 1. One thread at a time may add, and any may read meanwhile. */
+/** Numbers the distinct combinations of group layouts and stale groups, from 1. One thread at a time may add, and any may read meanwhile. */
 final class RowShapes {
-    private final Map<List<GroupLayout>, Integer> indexByLayouts = new HashMap<>();
+    private record Shape(List<GroupLayout> layouts, Set<String> staleGroups) {}
+
+    private final Map<Shape, Integer> indexByShape = new HashMap<>();
     private volatile Row[] examples = new Row[16];
 
     int getCount() {
-        return indexByLayouts.size();
+        return indexByShape.size();
     }
 
     int addShape(Row row) {
-        return indexByLayouts.computeIfAbsent(row.getLayouts(), _ -> {
+        return indexByShape.computeIfAbsent(new Shape(row.getLayouts(), row.getStaleGroups()), _ -> {
             int index = getCount() + 1;
             Row[] newExamples = index < examples.length ? examples : Arrays.copyOf(examples, 2 * index);
             newExamples[index] = row.withoutValues();

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.row.Row;
 import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.root.fetch.RowIndex.Descriptor;
 import io.trimfan.root.fetch.SlabRing.Slab;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,9 @@ final class RowTable {
      */
     private static final int INDEX_DIVISOR = 5;
     private static final int ABSENT_SHAPE_INDEX = 0;
+    /** Combinations of stale groups must not use up the shape indexes, which would clear the table. */
+    private static final int MAX_ADVANCING_SHAPE_COUNT = RowIndex.MAX_SHAPE_INDEX / 2;
+
     private static final long MAX_POPULAR_IDLE_NANOS = SECONDS.toNanos(120);
 
     /** What descriptors refer to by number. It is replaced, and the index cleared, when the numbers run out. */
@@ -77,6 +83,7 @@ final class RowTable {
                     id,
                     new Descriptor(
                             0,
+                            0,
                             entry.currentNanos(),
                             entry.state(),
                             shard,
@@ -90,6 +97,7 @@ final class RowTable {
         Row row = entry.row().sortGroups();
         Descriptor descriptor = new Descriptor(
                 row.getRevision(),
+                row.getValueRevision(),
                 entry.currentNanos(),
                 entry.state(),
                 shard,
@@ -104,18 +112,32 @@ final class RowTable {
         index.removeDescriptor(id);
     }
 
-    boolean isChanged(long id) {
+    synchronized boolean needsRefresh(long id) {
         Descriptor descriptor = index.readDescriptor(index.findPosition(id), id);
-        return descriptor != null && descriptor.state() == State.CHANGED;
+        if (descriptor == null) {
+            return false;
+        }
+        Row row = viewRow(storage, descriptor);
+        return descriptor.state() == State.CHANGED
+                || (row != null && !row.getStaleGroups().isEmpty());
     }
 
-    /** Stops the entries from getting younger. Returns those that were used after their fetch, and recently. */
-    synchronized long[] markChanged(long[] ids, FeedCoverage coverage, long nowNanos) {
+    /**
+     * Stops the entries from getting younger, unless their {@code requiredGroups} are known to be unchanged. Returns the IDs of
+     * the stopped entries that were used after their fetch, and recently.
+     */
+    synchronized long[] applyTransitions(
+            List<RowTransition> transitions, List<String> requiredGroups, FeedCoverage coverage, long nowNanos) {
+        long[] ids = transitions.stream()
+                .mapToLong(transition -> transition.key().id())
+                .toArray();
         int[] positions = index.findPositions(ids);
         LongStream.Builder popularIds = LongStream.builder();
         for (int idIndex = 0; idIndex < ids.length; idIndex++) {
             Descriptor descriptor = index.readDescriptor(positions[idIndex], ids[idIndex]);
-            if (descriptor != null && descriptor.state() != State.CHANGED) {
+            if (descriptor != null
+                    && descriptor.state() != State.CHANGED
+                    && !tryAdvanceRevision(descriptor, transitions.get(idIndex), requiredGroups, nowNanos)) {
                 index.putDescriptor(
                         ids[idIndex],
                         descriptor.withState(State.CHANGED, getCurrentNanos(descriptor, coverage)),
@@ -127,6 +149,28 @@ final class RowTable {
             }
         }
         return popularIds.build().toArray();
+    }
+
+    /** Returns whether the entry has the revision after {@code transition}, now or already. */
+    @GuardedBy("this")
+    private boolean tryAdvanceRevision(
+            Descriptor descriptor, RowTransition transition, List<String> requiredGroups, long nowNanos) {
+        Row row = viewRow(storage, descriptor);
+        if (row == null || !transition.isSpecified()) {
+            return false;
+        }
+        if (row.getRevision() != transition.previousRevision()) {
+            return row.getRevision() == transition.revision();
+        }
+        if (!Collections.disjoint(requiredGroups, transition.changedGroups())
+                || storage.shapes.getCount() >= MAX_ADVANCING_SHAPE_COUNT) {
+            return false;
+        }
+        int shapeIndex =
+                storage.shapes.addShape(row.advanceRevision(transition.revision(), transition.changedGroups()));
+        index.putDescriptor(
+                transition.key().id(), descriptor.withRevision(transition.revision(), shapeIndex), nowNanos);
+        return true;
     }
 
     private static long getCurrentNanos(Descriptor descriptor, FeedCoverage coverage) {
@@ -142,6 +186,7 @@ final class RowTable {
                         .getExample(descriptor.shapeIndex())
                         .viewSameShape(
                                 descriptor.revision(),
+                                descriptor.valueRevision(),
                                 storage.ring.findBytes(descriptor.slabSequence()),
                                 descriptor.offset(),
                                 descriptor.size());

@@ -1,12 +1,16 @@
 package io.trimfan.root.fetch;
 
+import com.google.common.collect.Lists;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class ScopeCache {
     /** Changes are applied in batches of this size, so that a backfill delays an insertion only briefly. */
     private static final int CHANGE_BATCH_SIZE = 1024;
+    /** One row with stale groups is refreshed per this many lookups, so popular rows have a new group when a model first reads it. */
+    private static final int STALE_REFRESH_PERIOD = 1000;
 
     private final Scope scope;
     private final RowFetcher fetcher;
@@ -21,6 +27,8 @@ final class ScopeCache {
     private final RowTable table;
     private final RowLoader loader;
     private final RefreshQueue refreshQueue;
+    /** Only decides which changes are worth a fetch. Each lookup checks its own groups against a row's stale ones. */
+    private volatile List<String> latestRequiredGroups = List.of();
 
     ScopeCache(Scope scope, RowFetcher fetcher, long capacityBytes, int refreshCapacity, Scheduler scheduler) {
         this.scope = scope;
@@ -39,13 +47,23 @@ final class ScopeCache {
             FeedCoverage coverage,
             long nowNanos,
             List<PendingRow> batch) {
+        List<String> requiredGroups = groups.getGroups(scope);
+        if (!requiredGroups.equals(latestRequiredGroups)) {
+            latestRequiredGroups = requiredGroups;
+        }
         RowLookup lookup = new RowLookup(ids, groups, nowNanos);
         @Nullable CacheEntry[] entries = table.findEntries(ids, coverage, nowNanos);
         Row completeRow = null;
+        int sampleIndex = (int) Math.unsignedMultiplyHigh(
+                nowNanos * 0x9E37_79B9_7F4A_7C15L, Math.max(ids.length, STALE_REFRESH_PERIOD));
+        int staleIndex = -1;
         for (int index = 0; index < ids.length; index++) {
             long id = ids[index];
             CacheEntry entry = entries[index];
-            if (entry == null || entry.isExpired(nowNanos) || lacksValues(id, entry, demand)) {
+            if (entry == null
+                    || entry.isExpired(nowNanos)
+                    || hasStaleValues(entry.row(), requiredGroups, demand)
+                    || lacksValues(id, entry, demand)) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
                 continue;
             }
@@ -58,7 +76,10 @@ final class ScopeCache {
                 complete = true;
                 completeRow = row;
             }
-            if (!complete && !groups.isRecent(entry.currentNanos(), nowNanos)) {
+            Set<String> staleGroups = row == null ? Set.of() : row.getStaleGroups();
+            if (!complete
+                    && !(groups.isRecent(entry.currentNanos(), nowNanos)
+                            && Collections.disjoint(staleGroups, requiredGroups))) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
             } else if (entry.isOverdue(nowNanos)) {
                 lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch));
@@ -66,7 +87,12 @@ final class ScopeCache {
                 refreshQueue.addUsedRow(id);
             } else if (entry.isNearExpiry(id, nowNanos)) {
                 loader.requestRow(id, groups, nowNanos, batch);
+            } else if (!staleGroups.isEmpty() && (staleIndex < 0 || index <= sampleIndex)) {
+                staleIndex = index;
             }
+        }
+        if (staleIndex >= 0 && sampleIndex < ids.length) {
+            refreshQueue.addPopularRows(new long[] {ids[staleIndex]});
         }
         return lookup;
     }
@@ -75,10 +101,9 @@ final class ScopeCache {
         loader.invalidateRows(ids);
     }
 
-    void markChanged(long[] ids, FeedCoverage coverage) {
-        for (int start = 0; start < ids.length; start += CHANGE_BATCH_SIZE) {
-            long[] batch = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + CHANGE_BATCH_SIZE));
-            refreshQueue.addPopularRows(loader.markChanged(batch, coverage));
+    void applyTransitions(List<RowTransition> transitions, FeedCoverage coverage) {
+        for (List<RowTransition> batch : Lists.partition(transitions, CHANGE_BATCH_SIZE)) {
+            refreshQueue.addPopularRows(loader.applyTransitions(batch, latestRequiredGroups, coverage));
         }
     }
 
@@ -86,8 +111,20 @@ final class ScopeCache {
         long nowNanos = scheduler.getNanoTime();
         RequiredGroups groups = new RequiredGroups(List.of(), List.of(), nowNanos - CacheEntry.MAX_ABSENCE_AGE_NANOS);
         List<PendingRow> batch = new ArrayList<>();
-        Arrays.stream(ids).filter(table::isChanged).forEach(id -> loader.requestRow(id, groups, nowNanos, batch));
+        Arrays.stream(ids).filter(table::needsRefresh).forEach(id -> loader.requestRow(id, groups, nowNanos, batch));
         return fetcher.fetchRows(batch);
+    }
+
+    private static boolean hasStaleValues(@Nullable Row row, List<String> requiredGroups, ValueDemand demand) {
+        if (row == null || row.getStaleGroups().isEmpty()) {
+            return false;
+        }
+        for (String group : requiredGroups) {
+            if (row.getStaleGroups().contains(group) && row.hasGroup(group)) {
+                return true;
+            }
+        }
+        return demand.needsEveryGroup();
     }
 
     /** The store no longer has the values of a changed row, so a leaf that lacks them could not be given them. */

@@ -5,6 +5,24 @@ package io.trimfan.root.fetch;
 public interface ValueDemand {
     ValueDemand ALWAYS = (_, _) -> true;
 
+    /** For a request that reports its inputs, which include the groups that no model reads. */
+    ValueDemand EVERY_GROUP = new ValueDemand() {
+        @Override
+        public boolean needsValues(long entityId, long revision) {
+            return true;
+        }
+
+        @Override
+        public boolean needsEveryGroup() {
+            return true;
+        }
+    };
+
     /** True makes the row a miss, and false yields a row without values. Called on the thread of the lookup. */
     boolean needsValues(long entityId, long revision);
+
+    /** Whether a row with any stale group is a miss. */
+    default boolean needsEveryGroup() {
+        return false;
+    }
 }

@@ -1,7 +1,9 @@
 package io.trimfan.storeserver.state;
 
+import com.google.common.primitives.Bytes;
+import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
-import io.trimfan.storeserver.state.ShardReplica.ChangedEntity;
 import io.trimfan.storeserver.state.ShardReplica.Proof;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,12 +12,16 @@ import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * The entities that each recent log entry changed. It is part of the database, so it outlasts the log and arrives
- * with a snapshot. An entry's value is uint8 scope, int64 ID and int64 revision for each entity.
+ * with a snapshot. An entry's value is the uint8 format version and a list of {@link RowTransition}s. Version 1 had no
+ * version byte, and uint8 scope, int64 ID and int64 revision for each entity.
  */
 final class ChangeHistory {
     /** 100 s of changes at 20,000 per second. A root caches no row for longer than 30 s without a proof. */
     static final int DEFAULT_MAX_ENTITY_COUNT = 2_000_000;
 
+    /** No scope has this code. */
+    private static final byte VERSION = 2;
+    /** An entity's size in version 1, which {@link AppliedState#historyBytes} counts for either version. */
     private static final int ENTITY_BYTES = 17;
 
     private ChangeHistory() {}
@@ -26,16 +32,15 @@ final class ChangeHistory {
             Transaction transaction,
             AppliedState state,
             TermIndex entry,
-            List<ChangedEntity> entities,
+            List<RowTransition> entities,
             int maxEntityCount) {
-        ByteBuffer value = ByteBuffer.allocate(entities.size() * ENTITY_BYTES);
-        entities.forEach(entity ->
-                value.put(Keys.encodeScope(entity.scope())).putLong(entity.id()).putLong(entity.revision()));
         if (!entities.isEmpty()) {
-            transaction.writeValue(Keys.ofHistory(entry.getIndex()), value.array());
+            transaction.writeValue(
+                    Keys.ofHistory(entry.getIndex()),
+                    Bytes.concat(new byte[] {VERSION}, RowTransition.encodeAll(entities)));
         }
         long maxBytes = (long) maxEntityCount * ENTITY_BYTES;
-        long byteCount = state.historyBytes() + value.capacity();
+        long byteCount = state.historyBytes() + (long) entities.size() * ENTITY_BYTES;
         long afterIndex = state.historyAfterIndex();
         if (byteCount > maxBytes) {
             try (Database.Cursor cursor = database.openCursor(Keys.HISTORY_PREFIX, Keys.ofHistory(afterIndex + 1))) {
@@ -43,7 +48,7 @@ final class ChangeHistory {
                         oldest != null && byteCount > maxBytes;
                         oldest = cursor.readNext()) {
                     transaction.deleteKey(oldest.key());
-                    byteCount -= oldest.value().length;
+                    byteCount -= (long) countEntities(oldest.value()) * ENTITY_BYTES;
                     afterIndex = Keys.getLastLong(oldest.key());
                 }
             }
@@ -56,7 +61,7 @@ final class ChangeHistory {
         if (afterIndex >= proof.index()) {
             return new ChangePage(false, List.of(), afterIndex, afterIndex == proof.index() ? proof : null);
         }
-        List<ChangedEntity> entities = new ArrayList<>();
+        List<RowTransition> entities = new ArrayList<>();
         try (Database.Cursor cursor = database.openCursor(Keys.HISTORY_PREFIX, Keys.ofHistory(afterIndex + 1))) {
             // Read after the cursor is opened, so that whatever the cursor lacks is known to be dropped.
             if (afterIndex
@@ -69,15 +74,31 @@ final class ChangeHistory {
                 if (index > proof.index()) {
                     break;
                 }
-                for (ByteBuffer value = ByteBuffer.wrap(entry.value()); value.hasRemaining(); ) {
-                    entities.add(
-                            new ChangedEntity(index, Keys.decodeScope(value.get()), value.getLong(), value.getLong()));
-                }
+                entities.addAll(decodeEntities(entry.value()));
                 if (entities.size() >= maxEntityCount && index < proof.index()) {
                     return new ChangePage(false, entities, index, null);
                 }
             }
         }
         return new ChangePage(false, entities, proof.index(), proof);
+    }
+
+    private static int countEntities(byte[] value) {
+        return value[0] == VERSION
+                ? RowTransition.readCount(ByteBuffer.wrap(value).position(1))
+                : value.length / ENTITY_BYTES;
+    }
+
+    private static List<RowTransition> decodeEntities(byte[] value) {
+        ByteBuffer buffer = ByteBuffer.wrap(value);
+        if (value[0] == VERSION) {
+            return RowTransition.decodeAll(buffer.position(1));
+        }
+        List<RowTransition> entities = new ArrayList<>();
+        for (int offset = 0; offset < value.length; offset += ENTITY_BYTES) {
+            entities.add(RowTransition.ofUnspecified(
+                    new EntityKey(Keys.decodeScope(value[offset]), buffer.getLong(offset + 1))));
+        }
+        return entities;
     }
 }

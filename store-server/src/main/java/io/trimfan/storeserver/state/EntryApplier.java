@@ -6,10 +6,10 @@ import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.row.RowFormat;
-import io.trimfan.storeserver.state.ShardReplica.ChangedEntity;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,7 +53,7 @@ final class EntryApplier {
     /** Applies {@code entry} atomically, and returns the {@link BatchResults} of its batches. */
     List<byte[]> applyEntry(TermIndex position, LogEntry entry) {
         Transaction transaction = new Transaction(database);
-        List<ChangedEntity> changedEntities = applyExpiries(transaction, position.getIndex(), entry);
+        List<RowTransition> changedEntities = applyExpiries(transaction, entry);
         List<byte[]> results = new ArrayList<>();
         for (ChangeBatch batch : entry.batches()) {
             results.add(WriterSessions.applyOnce(
@@ -84,15 +84,15 @@ final class EntryApplier {
             long index,
             long commitMillis,
             ChangeBatch batch,
-            List<ChangedEntity> changedEntities) {
-        List<ChangedEntity> batchEntities = new ArrayList<>();
+            List<RowTransition> changedEntities) {
+        List<RowTransition> batchEntities = new ArrayList<>();
         List<ChangeOutcome> outcomes = new ArrayList<>();
         try {
             Map<Long, GroupLayout> batchLayouts = parseLayouts(batch.layouts());
             ChangeRule rule = new ChangeRule(layoutId ->
                     storedLayouts.containsKey(layoutId) ? storedLayouts.get(layoutId) : batchLayouts.get(layoutId));
             for (EntityChange change : batch.changes()) {
-                outcomes.add(applyChange(transaction, rule, change, index, commitMillis, batchEntities));
+                outcomes.add(applyChange(transaction, rule, change, commitMillis, batchEntities));
             }
             batchLayouts.forEach((layoutId, layout) -> {
                 if (storedLayouts.putIfAbsent(layoutId, layout) == null) {
@@ -113,13 +113,13 @@ final class EntryApplier {
         return BatchResults.encodeCommit(index, outcomes);
     }
 
-    private List<ChangedEntity> applyExpiries(Transaction transaction, long index, LogEntry entry) {
-        List<ChangedEntity> changedEntities = new ArrayList<>();
+    private List<RowTransition> applyExpiries(Transaction transaction, LogEntry entry) {
+        List<RowTransition> changedEntities = new ArrayList<>();
         ChangeRule rule = new ChangeRule(storedLayouts::get);
         int maxCount = entry.batches().isEmpty() ? MAX_EXPIRIES_PER_EMPTY_ENTRY : MAX_EXPIRIES_PER_ENTRY;
         for (EntityChange expiry : expiryIndex.takeDueExpiries(transaction, entry.commitTimeMillis(), maxCount)) {
             try {
-                var _ = applyChange(transaction, rule, expiry, index, entry.commitTimeMillis(), changedEntities);
+                var _ = applyChange(transaction, rule, expiry, entry.commitTimeMillis(), changedEntities);
             } catch (TrimfanException e) {
                 // A malformed row stays, and its readers report it.
                 throwIfDiskFailure(e);
@@ -133,9 +133,8 @@ final class EntryApplier {
             Transaction transaction,
             ChangeRule rule,
             EntityChange change,
-            long index,
             long commitMillis,
-            List<ChangedEntity> changedEntities) {
+            List<RowTransition> changedEntities) {
         byte[] key = Keys.ofEntity(change.scope(), change.id());
         StoredEntity previous = StoredEntity.decode(transaction.readValue(key));
         ChangeRule.Result result = rule.applyChange(previous, change, commitMillis);
@@ -143,8 +142,7 @@ final class EntryApplier {
         transaction.writeValue(key, entity.encode());
         expiryIndex.recordChange(transaction, change, previous, entity);
         if (!Arrays.equals(previous.row(), entity.row())) {
-            changedEntities.add(new ChangedEntity(
-                    index, change.scope(), change.id(), entity.hasRow() ? RowFormat.readRevision(entity.row()) : 0));
+            changedEntities.add(rule.describeTransition(new EntityKey(change.scope(), change.id()), previous, entity));
         }
         return result.outcome();
     }

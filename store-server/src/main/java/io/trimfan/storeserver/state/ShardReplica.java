@@ -4,6 +4,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
@@ -31,9 +32,6 @@ public interface ShardReplica {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Rows(Proof proof, byte[] @Nullable [] rows) {}
 
-    /** An entity whose row was changed by the log entry at {@code index}. {@code revision} is 0 if it has no row now. */
-    record ChangedEntity(long index, Scope scope, long id, long revision) {}
-
     /**
      * A part of the change history.
      *
@@ -44,7 +42,7 @@ public interface ShardReplica {
      */
     record ChangePage(
             boolean truncated,
-            List<ChangedEntity> entities,
+            List<RowTransition> entities,
             long lastIndex,
             @Nullable Proof proof) {}
 

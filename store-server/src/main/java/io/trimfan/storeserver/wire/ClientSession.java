@@ -50,6 +50,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     private final Credentials credentials;
     private final ShardReplica replica;
     private final ReadScheduler reads;
+    private int protocolVersion = StoreMessage.MIN_PROTOCOL_VERSION;
     private boolean authenticated;
     private boolean writeAuthorized;
     private @Nullable CompletableFuture<ScanCursor> scan;
@@ -77,8 +78,9 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
                     "unexpected message %s", envelope.message().getClass().getSimpleName());
         }
         long requestId = envelope.requestId();
+        int version = protocolVersion;
         var _ = StoreFutures.startOperation(() -> handleRequest(request))
-                .thenApply(reply -> StoreCodec.encode(requestId, reply))
+                .thenApply(reply -> StoreCodec.encode(requestId, reply, version))
                 .exceptionally(cause -> {
                     TrimfanException failure = StoreFutures.translateFailure(cause);
                     return StoreCodec.encode(
@@ -131,17 +133,19 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     }
 
     private Reply authenticateClient(Request.Hello hello) {
-        if (hello.version() != StoreMessage.PROTOCOL_VERSION) {
+        if (hello.version() < StoreMessage.MIN_PROTOCOL_VERSION || hello.version() > StoreMessage.PROTOCOL_VERSION) {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION,
-                    "the client speaks protocol version %d, expected %d",
+                    "the client speaks protocol version %d, expected %d to %d; upgrade the store's nodes first",
                     hello.version(),
+                    StoreMessage.MIN_PROTOCOL_VERSION,
                     StoreMessage.PROTOCOL_VERSION);
         }
         if (!credentials.isAuthorized(Role.NODE, hello.nodeToken())) {
             throw new TrimfanException(Code.UNAUTHENTICATED, "the node token is missing or wrong");
         }
         Reply reply = new Reply.Status(replica.getStatus());
+        protocolVersion = hello.version();
         authenticated = true;
         writeAuthorized = credentials.isAuthorized(Role.WRITE, hello.writeToken());
         return reply;
@@ -183,9 +187,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
                 proof == null ? 0 : System.nanoTime() - proof.nanos(),
                 page.truncated(),
                 proof != null,
-                page.entities().stream()
-                        .map(entity -> new EntityKey(entity.scope(), entity.id()))
-                        .toList());
+                page.entities());
     }
 
     private CompletableFuture<Reply> submitBatch(byte[] batch) {

@@ -4,16 +4,18 @@ import static io.trimfan.storeserver.TestRows.createBatch;
 import static io.trimfan.storeserver.TestRows.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
-import io.trimfan.storeserver.state.ShardReplica.ChangedEntity;
 import io.trimfan.storeserver.state.ShardReplica.Commit;
 import io.trimfan.storeserver.state.ShardReplica.Proof;
 import java.io.IOException;
@@ -80,7 +82,8 @@ final class EntryApplierTest {
         applyBatch(createBatch(WRITER_ID, 1, 0, createWrite(9, 2)));
 
         assertThat(readRevision(7)).isZero();
-        assertThat(readPage(0, 100).entities()).containsExactly(new ChangedEntity(2, Scope.CANDIDATE, 9, 2));
+        assertThat(readPage(0, 100).entities())
+                .containsExactly(RowTransition.ofUnspecified(new EntityKey(Scope.CANDIDATE, 9)));
     }
 
     @Test
@@ -94,6 +97,29 @@ final class EntryApplierTest {
         assertThat(readPage(5, 3).lastIndex()).isEqualTo(8);
         assertThat(readPage(5, 3).proof()).isNull();
         assertThat(readPage(16, 3)).isEqualTo(new ChangePage(false, List.of(), 16, null));
+    }
+
+    @Test
+    void readsAndDropsHistoryEntriesOfVersion1() {
+        EntityKey key = new EntityKey(Scope.CANDIDATE, 7);
+        applyBatch(createBatch(WRITER_ID, 0, 0, createWrite(7, 1)));
+        Transaction transaction = new Transaction(database);
+        transaction.writeValue(
+                Keys.ofHistory(1),
+                ByteBuffer.allocate(17).put((byte) 1).putLong(7).putLong(1).array());
+        transaction.commit();
+        for (int sequence = 1; sequence < MAX_HISTORY_ENTITY_COUNT; sequence++) {
+            applyBatch(createBatch(WRITER_ID, sequence, sequence, createWrite(7, sequence + 1)));
+        }
+
+        assertThat(readPage(0, 2).entities())
+                .extracting(RowTransition::key, RowTransition::previousRevision, RowTransition::revision)
+                .containsExactly(tuple(key, 0L, 0L), tuple(key, 1L, 2L));
+
+        applyBatch(createBatch(UUID.randomUUID(), 0, 0, createWrite(8, 1)));
+
+        assertThat(readPage(0, 100).truncated()).isTrue();
+        assertThat(readPage(1, 100).entities()).hasSize(MAX_HISTORY_ENTITY_COUNT);
     }
 
     @Test

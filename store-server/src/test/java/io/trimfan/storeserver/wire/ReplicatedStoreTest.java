@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.row.Row;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStoreContract;
@@ -19,7 +20,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,6 +118,28 @@ class ReplicatedStoreTest extends FeatureStoreContract {
         await().atMost(TestStore.TIMEOUT)
                 .untilAsserted(
                         () -> assertThat(listener.getChangedIds(CANDIDATE)).containsOnly(1L, 2L, 3L));
+    }
+
+    @Test
+    void feedNamesTheGroupsWhoseValuesHaveChanged() {
+        RecordingListener listener = new RecordingListener(store.getShardCount());
+        store.subscribe(listener);
+        var _ = listener.awaitProof(0);
+        long[] revisions = Stream.of(
+                        createGroup("tags", 1), createGroup("image", 2), createGroup("tags", 3), createGroup("tags", 3))
+                .mapToLong(group -> awaitResult(store.writeRows(CANDIDATE, createWrites(0, 1, group)))[0])
+                .toArray();
+        awaitResult(store.deleteEntities(CANDIDATE, new long[] {0}));
+
+        EntityKey key = new EntityKey(CANDIDATE, 0);
+        await().atMost(TestStore.TIMEOUT)
+                .untilAsserted(() -> assertThat(listener.getTransitions())
+                        .containsExactly(
+                                RowTransition.ofUnspecified(key),
+                                new RowTransition(key, revisions[0], revisions[1], Set.of("image")),
+                                new RowTransition(key, revisions[1], revisions[2], Set.of("tags")),
+                                new RowTransition(key, revisions[2], revisions[3], Set.of()),
+                                RowTransition.ofUnspecified(key)));
     }
 
     @Test

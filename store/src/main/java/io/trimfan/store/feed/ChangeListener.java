@@ -1,6 +1,8 @@
 package io.trimfan.store.feed;
 
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
+import java.util.List;
 
 /**
  * The receiver of a change feed. Several of the store's threads call it, and it must not modify the arguments.
@@ -11,6 +13,15 @@ import io.trimfan.core.feature.Scope;
 public interface ChangeListener {
     /** The entities may have been written or deleted. A fetch that starts after this call sees the change. */
     void onChanges(Scope scope, long[] ids);
+
+    /** Replaces {@link #onChanges} in a feed that knows which groups have changed. All transitions are of {@code scope}. */
+    default void onTransitions(Scope scope, List<RowTransition> transitions) {
+        onChanges(
+                scope,
+                transitions.stream()
+                        .mapToLong(transition -> transition.key().id())
+                        .toArray());
+    }
 
     /**
      * A row of {@code shard} that was current at any time from {@code fromNanos} on, and that {@link #onChanges} has not

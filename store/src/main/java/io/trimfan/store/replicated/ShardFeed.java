@@ -2,7 +2,8 @@ package io.trimfan.store.replicated;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.trimfan.core.change.EntityKey;
+import com.google.common.collect.Lists;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.feed.ChangeListener;
@@ -57,14 +58,14 @@ final class ShardFeed {
             shard.getReportedChanges().recordUnknownChanges(changes.index());
             startNanos = scheduler.getNanoTime();
         }
-        shard.getReportedChanges().recordChanges(changes.keys(), changes.index());
+        shard.getReportedChanges()
+                .recordChanges(Lists.transform(changes.transitions(), RowTransition::key), changes.index());
         for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
-            long[] ids = changes.keys().stream()
-                    .filter(key -> key.scope() == scope)
-                    .mapToLong(EntityKey::id)
-                    .toArray();
-            if (ids.length > 0) {
-                listener.onChanges(scope, ids);
+            List<RowTransition> transitions = changes.transitions().stream()
+                    .filter(transition -> transition.key().scope() == scope)
+                    .toList();
+            if (!transitions.isEmpty()) {
+                listener.onTransitions(scope, transitions);
             }
         }
         lastIndex = changes.index();

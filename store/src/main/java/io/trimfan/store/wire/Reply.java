@@ -4,6 +4,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.store.member.NodeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ public sealed interface Reply extends StoreMessage {
      * @param truncated whether changes are missing, because the history does not reach back to the requested index
      * @param complete whether the replica has no later changes. Otherwise {@code ageNanos} is 0 and proves nothing.
      */
-    record Changes(long index, long ageNanos, boolean truncated, boolean complete, List<EntityKey> keys)
+    record Changes(long index, long ageNanos, boolean truncated, boolean complete, List<RowTransition> transitions)
             implements Reply {}
 
     /** {@code json} is null if the shard lacks the layout. */

@@ -2,6 +2,7 @@ package io.trimfan.store.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import io.netty.buffer.ByteBuf;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
@@ -9,6 +10,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.member.NodeStatus;
@@ -16,6 +18,7 @@ import io.trimfan.store.wire.StoreMessage.Envelope;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.Payload;
 import io.trimfan.transport.ProtocolException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,11 +43,12 @@ public final class StoreCodec {
     private static final int FAILURE = 96;
     private static final int STATUS = 97;
     private static final int ROWS = 98;
-    private static final int CHANGES = 99;
+    private static final int CHANGES_VERSION_1 = 99;
     private static final int LAYOUT = 100;
     private static final int SAMPLE = 101;
     private static final int COMMITTED = 102;
     private static final int SCAN_PAGE = 103;
+    private static final int CHANGES = 104;
 
     private static final int MIN_BODY_CAPACITY = 2048;
     private static final List<Scope> SCOPES = List.of(Scope.USER, Scope.CANDIDATE);
@@ -53,8 +57,13 @@ public final class StoreCodec {
 
     /** Returns the bytes of the frame, which the caller must release. */
     public static ByteBuf encode(long requestId, StoreMessage message) {
+        return encode(requestId, message, StoreMessage.PROTOCOL_VERSION);
+    }
+
+    /** Like {@link #encode(long, StoreMessage)}, but leaves out what a peer of {@code protocolVersion} cannot read. */
+    public static ByteBuf encode(long requestId, StoreMessage message, int protocolVersion) {
         ByteBuf body = Payload.allocateBuffer(Payload.checkSize(estimateSize(message)));
-        int type = writeBody(body, message);
+        int type = writeBody(body, message, protocolVersion);
         return Frame.of(type, Frame.allocateHeader().writeLongLE(requestId), Payload.of(body))
                 .joinBuffers();
     }
@@ -70,7 +79,7 @@ public final class StoreCodec {
     }
 
     /** Returns the message's type. */
-    private static int writeBody(ByteBuf body, StoreMessage message) {
+    private static int writeBody(ByteBuf body, StoreMessage message, int protocolVersion) {
         return switch (message) {
             case Request.Hello hello -> {
                 writeString(body.writeIntLE(hello.version()), hello.nodeToken());
@@ -119,7 +128,11 @@ public final class StoreCodec {
             case Reply.Changes changes -> {
                 body.writeLongLE(changes.index()).writeLongLE(changes.ageNanos());
                 body.writeBoolean(changes.truncated()).writeBoolean(changes.complete());
-                writeList(body, changes.keys(), StoreCodec::writeKey);
+                if (protocolVersion == 1) {
+                    writeList(body, Lists.transform(changes.transitions(), RowTransition::key), StoreCodec::writeKey);
+                    yield CHANGES_VERSION_1;
+                }
+                writeBytes(body, RowTransition.encodeAll(changes.transitions()));
                 yield CHANGES;
             }
             case Reply.Layout layout -> {
@@ -171,13 +184,15 @@ public final class StoreCodec {
             case FAILURE -> new Reply.Failure(Code.valueOf(readString(body)), readString(body));
             case STATUS -> new Reply.Status(Json.parse(readBytes(body), NodeStatus.class, "a store node's status"));
             case ROWS -> new Reply.Rows(body.readLongLE(), body.readLongLE(), readRows(body));
-            case CHANGES ->
+            case CHANGES, CHANGES_VERSION_1 ->
                 new Reply.Changes(
                         body.readLongLE(),
                         body.readLongLE(),
                         body.readBoolean(),
                         body.readBoolean(),
-                        readList(body, StoreCodec::readKey));
+                        type == CHANGES
+                                ? RowTransition.decodeAll(ByteBuffer.wrap(readBytes(body)))
+                                : readList(body, buffer -> RowTransition.ofUnspecified(readKey(buffer))));
             case LAYOUT -> new Reply.Layout(readNullableBytes(body));
             case SAMPLE -> new Reply.Sample(readList(body, StoreCodec::readKey));
             case COMMITTED -> new Reply.Committed(body.readLongLE(), ChangeOutcome.decodeAll(readBytes(body)));

@@ -2,7 +2,9 @@ package io.trimfan.store.wire;
 
 /** A message between a client and a node of the replicated store. */
 public sealed interface StoreMessage permits Request, Reply {
-    int PROTOCOL_VERSION = 1;
+    int PROTOCOL_VERSION = 2;
+    /** A node answers older clients in their version, so the store's nodes are upgraded first. */
+    int MIN_PROTOCOL_VERSION = 1;
 
     /** A message with the number that pairs a reply with its request. */
     record Envelope(long requestId, StoreMessage message) {}

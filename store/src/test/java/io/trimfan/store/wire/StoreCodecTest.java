@@ -3,11 +3,13 @@ package io.trimfan.store.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.member.NodeStatus;
@@ -16,6 +18,7 @@ import io.trimfan.store.member.StoreMember;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.ProtocolException;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -50,6 +53,21 @@ final class StoreCodecTest {
     }
 
     @Test
+    void clientOfVersion1GetsOnlyTheKeysOfChanges() {
+        EntityKey key = new EntityKey(Scope.CANDIDATE, 7);
+        Reply.Changes changes =
+                new Reply.Changes(5, 6, false, true, List.of(new RowTransition(key, 1, 2, Set.of("counts"))));
+
+        Frame frame = encodeFrame(1, changes, 1);
+
+        assertThat(frame.getType()).isEqualTo(99);
+        assertThat(ByteBufUtil.hexDump(frame.body().buffer()))
+                .isEqualTo("0500000000000000" + "0600000000000000" + "0001" + "01000000" + "010700000000000000");
+        assertThat(StoreCodec.decode(frame).message())
+                .isEqualTo(new Reply.Changes(5, 6, false, true, List.of(RowTransition.ofUnspecified(key))));
+    }
+
+    @Test
     void thePropertiesCoverEveryMessage() {
         assertThat(createMessages(1, new byte[0], true).stream()
                         .map(Object::getClass)
@@ -58,7 +76,11 @@ final class StoreCodecTest {
     }
 
     private static Frame encodeFrame(long requestId, StoreMessage message) {
-        ByteBuf encoded = StoreCodec.encode(requestId, message);
+        return encodeFrame(requestId, message, StoreMessage.PROTOCOL_VERSION);
+    }
+
+    private static Frame encodeFrame(long requestId, StoreMessage message, int protocolVersion) {
+        ByteBuf encoded = StoreCodec.encode(requestId, message, protocolVersion);
         try {
             return Frame.read(Unpooled.copiedBuffer(encoded), Integer.MAX_VALUE);
         } finally {
@@ -94,7 +116,16 @@ final class StoreCodecTest {
                         "",
                         List.of(StoreMember.parse(1, 0, "[::1]:7400", flag)))),
                 new Reply.Rows(number, ~number, new byte[][] {bytes, null}),
-                new Reply.Changes(number, ~number, flag, !flag, keys),
+                new Reply.Changes(
+                        number,
+                        ~number,
+                        flag,
+                        !flag,
+                        List.of(
+                                new RowTransition(keys.getFirst(), number, 1, Set.of("counts")),
+                                new RowTransition(keys.getLast(), 2, number, Set.of("counts")),
+                                RowTransition.ofUnspecified(keys.getFirst()),
+                                new RowTransition(keys.getLast(), number, 3, Set.of("counts", "image")))),
                 new Reply.Layout(flag ? bytes : null),
                 new Reply.Sample(keys),
                 new Reply.Committed(number, List.of(ChangeOutcome.values())),
