@@ -1,5 +1,7 @@
 package io.trimfan.reuse;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a leaf tells a root about its cache, in the answer to a reuse payload.
  *
@@ -9,6 +11,17 @@ package io.trimfan.reuse;
  *     caused them
  * @param duplicateRowCount the number of inline rows that were cached already
  * @param storedAllRows whether every inline row that has a revision is cached now
+ * @param baseReport the changes to the rows of the delta's base signature. It is null if the payload has no delta, or the leaf
+ *     does not have that signature.
  */
 @SuppressWarnings("ArrayRecordComponent") // A list would box every change; instances are never compared.
-public record CacheReport(long firstPosition, long[] changes, int duplicateRowCount, boolean storedAllRows) {}
+public record CacheReport(
+        long firstPosition,
+        long[] changes,
+        int duplicateRowCount,
+        boolean storedAllRows,
+        @Nullable CacheReport baseReport) {
+    public CacheReport(long firstPosition, long[] changes, int duplicateRowCount, boolean storedAllRows) {
+        this(firstPosition, changes, duplicateRowCount, storedAllRows, null);
+    }
+}

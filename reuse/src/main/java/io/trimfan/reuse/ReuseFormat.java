@@ -16,6 +16,16 @@ import java.util.List;
  * one bit per row, set if the row is inline
  * the hash of each row that is not inline
  * each inline row: entity ID, revision, and for each candidate group an int32 size and a packed group
+ * optionally a delta, since protocol version 4
+ * </pre>
+ *
+ * A delta lets the leaf derive rows that are not inline from those that it has cached for another signature, the base:
+ *
+ * <pre>
+ * [0,16)  the ID of the base signature
+ * [16,24) the first position of the base signature's change journal that the root has not read
+ * one bit per row, set if the row is to be derived
+ * each such row: the packed groups of the {@linkplain #findAddedFeatures added features}, without sizes
  * </pre>
  *
  * A hash only locates a row. The digest proves that the leaf has found the right ones.
@@ -24,6 +34,8 @@ public final class ReuseFormat {
     public static final int POSITION_OFFSET = RowDigest.SIZE;
     public static final int COLUMN_SIZE_OFFSET = POSITION_OFFSET + Long.BYTES;
     public static final int HEADER_SIZE = COLUMN_SIZE_OFFSET + Integer.BYTES;
+
+    public static final int DELTA_HEADER_SIZE = 3 * Long.BYTES;
 
     /** With 10 million cached rows, 1% of frames meet a collision. One byte less would make that most frames. */
     public static final int HASH_SIZE = 5;
@@ -65,6 +77,14 @@ public final class ReuseFormat {
                         .filter(group -> group.scope() == Scope.CANDIDATE)
                         .map(GroupLayout::of)
                         .toList();
+    }
+
+    /** Returns the candidate features of {@code target} that {@code base} lacks, or defines differently. */
+    public static Signature findAddedFeatures(Signature base, Signature target) {
+        return Signature.of(target.getFeatures().stream()
+                .filter(feature ->
+                        feature.scope() == Scope.CANDIDATE && !feature.equals(base.findFeature(feature.name())))
+                .toList());
     }
 
     public static int getBitSetSize(int rowCount) {

@@ -108,7 +108,7 @@ class CacheMirrorTest {
     void rootWithoutRoomForAMirrorGetsNoHistory() {
         otherRoot.sendUnknownRows(createRange(0, 100), SIGNATURE).applyAnswer();
         for (int leaf = 0; leaf < 192; leaf++) {
-            root.mirrors.getMirror("p0", "leaf-" + leaf, SIGNATURE.getId(), 0);
+            root.mirrors.getMirror("p0", "leaf-" + leaf, SIGNATURE, 0);
         }
 
         assertThat(root.sendUnknownRows(createRange(0, 1), SIGNATURE).report().changes())
@@ -158,36 +158,36 @@ class CacheMirrorTest {
         assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 2))
                 .isTrue();
 
-        root.mirrors.getMirror("p1", "other-leaf", SIGNATURE.getId(), 0);
+        root.mirrors.getMirror("p1", "other-leaf", SIGNATURE, 0);
         assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
                 .isFalse();
         assertThat(root.mirrors.createFilter(List.of("p0", "p1"), Set.of()).isRowNeeded(3, 1))
                 .isTrue();
 
-        root.mirrors.getMirror("p0", "cold-leaf", SIGNATURE.getId(), 0);
+        root.mirrors.getMirror("p0", "cold-leaf", SIGNATURE, 0);
         assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
                 .isTrue();
         assertThat(root.mirrors.createFilter(List.of("p0"), Set.of("cold-leaf")).isRowNeeded(3, 1))
                 .isFalse();
 
-        root.mirrors.getMirror("p0", "leaf", SIGNATURE.getId(), SECONDS.toNanos(5));
+        root.mirrors.getMirror("p0", "leaf", SIGNATURE, SECONDS.toNanos(5));
         assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
                 .isFalse();
     }
 
     @Test
     void mirrorExpiresOnlyWhileOtherRequestsArrive() {
-        CacheMirror mirror = root.mirrors.getMirror("p0", "leaf", SIGNATURE.getId(), 0);
+        CacheMirror mirror = root.mirrors.getMirror("p0", "leaf", SIGNATURE, 0);
 
         root.mirrors.runMaintenance(SECONDS.toNanos(600));
         root.mirrors.runMaintenance(SECONDS.toNanos(601));
-        assertThat(root.mirrors.getMirror("p0", "leaf", SIGNATURE.getId(), SECONDS.toNanos(601)))
+        assertThat(root.mirrors.getMirror("p0", "leaf", SIGNATURE, SECONDS.toNanos(601)))
                 .isSameAs(mirror);
 
         for (int second = 602; second <= 722; second++) {
             root.mirrors.runMaintenance(SECONDS.toNanos(second));
         }
-        assertThat(root.mirrors.getMirror("p0", "leaf", SIGNATURE.getId(), SECONDS.toNanos(722)))
+        assertThat(root.mirrors.getMirror("p0", "leaf", SIGNATURE, SECONDS.toNanos(722)))
                 .isNotSameAs(mirror);
     }
 
@@ -198,7 +198,7 @@ class CacheMirrorTest {
         for (int leaf = 0; leaf < 1_000; leaf++) {
             long nowNanos = SECONDS.toNanos(leaf);
             root.mirrors.runMaintenance(nowNanos);
-            CacheMirror mirror = root.mirrors.getMirror("p0", "leaf-" + leaf, SIGNATURE.getId(), nowNanos);
+            CacheMirror mirror = root.mirrors.getMirror("p0", "leaf-" + leaf, SIGNATURE, nowNanos);
             assertThat(mirror.findUnknownRows(createKeys())).isEqualTo(allRows);
 
             mirror.recordFrame(keys, allRows, allRows)

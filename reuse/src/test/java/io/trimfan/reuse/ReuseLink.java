@@ -2,6 +2,7 @@ package io.trimfan.reuse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.TiledBatch;
@@ -12,8 +13,10 @@ import io.trimfan.reuse.leaf.ReuseDecoder;
 import io.trimfan.reuse.leaf.TrimmedRowCache;
 import io.trimfan.reuse.root.CacheMirror;
 import io.trimfan.reuse.root.CacheMirrors;
+import io.trimfan.reuse.root.DeltaWriter;
 import io.trimfan.reuse.root.ReuseEncoder;
 import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.reuse.root.RowDelta;
 import io.trimfan.reuse.root.SentRows;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -82,14 +85,40 @@ final class ReuseLink {
         return sendRows(snapshot, signature, findUnknownRows(snapshot, signature));
     }
 
-    /** Unless the leaf lacks rows, asserts that it assembled exactly the plain payload. */
+    /** Like {@link #sendUnknownRows}, with a delta of the rows that the leaf can derive. */
+    Exchange sendDelta(FeatureSnapshot snapshot, Signature signature) {
+        BitSet rows = findUnknownRows(snapshot, signature);
+        RowDelta delta = getMirror(signature)
+                .findDelta(preparePayload(snapshot, signature).getKeys(), rows);
+        if (delta != null) {
+            rows.andNot(delta.rows());
+        }
+        return sendRows(snapshot, signature, rows, delta);
+    }
+
     Exchange sendRows(FeatureSnapshot snapshot, Signature signature, BitSet rows) {
+        return sendRows(snapshot, signature, rows, null);
+    }
+
+    byte[] writeDelta(ReusePayload payload, RowDelta delta) {
+        DeltaWriter writer = encoder.prepareDelta(payload, delta.addedFeatures());
+        byte[] bytes = new byte[(int) writer.getSize(delta)];
+        writer.writeDelta(delta, MemorySegment.ofArray(bytes));
+        return bytes;
+    }
+
+    /** Unless the leaf lacks rows, asserts that it assembled exactly the plain payload. */
+    Exchange sendRows(FeatureSnapshot snapshot, Signature signature, BitSet rows, RowDelta delta) {
         ReusePayload payload = preparePayload(snapshot, signature);
         BitSet inlineRows = rows.get(0, payload.getKeys().getRowCount());
         inlineRows.or(payload.getKeys().getUncacheableRows());
         SentRows sent =
                 getMirror(signature).recordFrame(payload.getKeys(), findUnknownRows(snapshot, signature), inlineRows);
         byte[] bytes = writePayload(payload, inlineRows, sent.position());
+        if (delta != null) {
+            sent = sent.withDelta(delta);
+            bytes = Bytes.concat(bytes, writeDelta(payload, delta));
+        }
         Projection plain = projector.project(snapshot, signature);
         List<byte[]> assembled = new ArrayList<>();
         ReuseDecoder.Result result =
@@ -117,6 +146,6 @@ final class ReuseLink {
     }
 
     CacheMirror getMirror(Signature signature) {
-        return mirrors.getMirror("p0", "leaf", signature.getId(), 0);
+        return mirrors.getMirror("p0", "leaf", signature, 0);
     }
 }

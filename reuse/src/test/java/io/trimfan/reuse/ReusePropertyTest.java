@@ -54,6 +54,32 @@ class ReusePropertyTest implements FeatureProviders {
         Assume.that(eligibleCount > 0);
     }
 
+    @Property(seed = "5", tries = 200)
+    void derivedRowsAssembleThePlainPayload(
+            @ForAll("catalogs") Catalog catalog,
+            @ForAll("rowCounts") int rowCount,
+            @ForAll("mixes") RandomRequest.Mix mix,
+            @ForAll long seed) {
+        FeatureSnapshot snapshot = new RandomRequest(catalog, rowCount, mix, seed).getSnapshot();
+        SplittableRandom random = new SplittableRandom(seed);
+        int deltaCount = 0;
+        try (TrimmedRowCache cache = new TrimmedRowCache(32 << 20, seed)) {
+            ReuseLink link = new ReuseLink(cache);
+            for (double fraction : new double[] {0.3, 0.9, 0.9, 0.1}) {
+                Signature signature = selectSignature(catalog, fraction, random.nextLong());
+                if (link.preparePayload(snapshot, signature) != null) {
+                    ReuseLink.Exchange exchange =
+                            link.sendDelta(snapshot, signature).applyAnswer();
+                    deltaCount += exchange.sent().delta() == null ? 0 : 1;
+                    assertThat(exchange.missingRows().stream()).isEmpty();
+                    assertThat(link.sendRows(snapshot, signature, new BitSet()).missingRows().stream())
+                            .isEmpty();
+                }
+            }
+        }
+        Assume.that(deltaCount > 0);
+    }
+
     @Property(seed = "4", tries = 12)
     void rowsOfSeveralBlocksAssembleThePlainPayload(@ForAll("catalogs") Catalog catalog, @ForAll long seed) {
         int rowCount = new SplittableRandom(seed).nextInt(250, 800);

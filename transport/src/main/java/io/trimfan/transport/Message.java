@@ -15,7 +15,7 @@ public sealed interface Message {
     /** The oldest protocol version that this release speaks. */
     int MIN_PROTOCOL_VERSION = 1;
 
-    int MAX_PROTOCOL_VERSION = 3;
+    int MAX_PROTOCOL_VERSION = 4;
 
     /** The first protocol version with the current reuse payloads, version IDs and {@link Standby}. */
     int ROW_REUSE_PROTOCOL_VERSION = 2;
@@ -25,6 +25,9 @@ public sealed interface Message {
 
     /** The first protocol version with {@link Acknowledgement} and {@link PauseNotice}. */
     int ACKNOWLEDGEMENT_PROTOCOL_VERSION = 3;
+
+    /** The first protocol version in which a reuse payload may have a delta. */
+    int DELTA_PROTOCOL_VERSION = 4;
 
     /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
     int ANY_VERSION = 0;

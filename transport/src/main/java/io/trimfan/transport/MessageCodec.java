@@ -56,6 +56,10 @@ public final class MessageCodec {
 
     private static final int REPORT_FIELDS_LENGTH = Long.BYTES + Integer.BYTES + 1;
 
+    // The flags of a cache report.
+    private static final int STORED_ALL_ROWS = 1;
+    private static final int HAS_BASE_REPORT = 2;
+
     /** Enough for a reply of 1,000 scores. */
     private static final int INITIAL_BODY_CAPACITY = 5_000;
 
@@ -203,7 +207,7 @@ public final class MessageCodec {
     private static ScoreReply readReply(ByteBuf fields, ByteBuf body) {
         long requestId = fields.readLongLE();
         SignatureId signatureId = SignatureCodec.readId(fields);
-        CacheReport report = readReport(fields, body);
+        CacheReport report = readReport(fields, body, true);
         int scoringNanos = fields.isReadable() ? fields.readIntLE() : 0;
         return new ScoreReply(
                 requestId, readString(body), readString(body), signatureId, readScores(body), report, scoringNanos);
@@ -211,7 +215,7 @@ public final class MessageCodec {
 
     private static MissingRows readMissingRows(ByteBuf fields, ByteBuf body) {
         long requestId = fields.readLongLE();
-        CacheReport report = readReport(fields, body);
+        CacheReport report = readReport(fields, body, true);
         return new MissingRows(requestId, BitSet.valueOf(body.nioBuffer()), report);
     }
 
@@ -235,23 +239,30 @@ public final class MessageCodec {
         if (report != null) {
             fields.writeLongLE(report.firstPosition())
                     .writeIntLE(report.duplicateRowCount())
-                    .writeBoolean(report.storedAllRows());
+                    .writeByte((report.storedAllRows() ? STORED_ALL_ROWS : 0)
+                            | (report.baseReport() != null ? HAS_BASE_REPORT : 0));
             body.writeShortLE(report.changes().length);
             for (long change : report.changes()) {
                 body.writeLongLE(change);
             }
+            // The header has no room for a second report.
+            writeReport(report.baseReport(), body, body);
         }
     }
 
-    private static @Nullable CacheReport readReport(ByteBuf fields, ByteBuf body) {
+    private static @Nullable CacheReport readReport(ByteBuf fields, ByteBuf body, boolean allowsBase) {
         if (!fields.isReadable(REPORT_FIELDS_LENGTH)) {
             return null;
         }
+        long firstPosition = fields.readLongLE();
+        int duplicateRowCount = fields.readIntLE();
+        int flags = fields.readByte();
         long[] changes = new long[body.readUnsignedShortLE()];
         for (int index = 0; index < changes.length; index++) {
             changes[index] = body.readLongLE();
         }
-        return new CacheReport(fields.readLongLE(), changes, fields.readIntLE(), fields.readBoolean());
+        CacheReport baseReport = allowsBase && (flags & HAS_BASE_REPORT) != 0 ? readReport(body, body, false) : null;
+        return new CacheReport(firstPosition, changes, duplicateRowCount, (flags & STORED_ALL_ROWS) != 0, baseReport);
     }
 
     private static int writeJson(int type, Message message, ByteBuf body) {

@@ -136,7 +136,14 @@ class MessageCodecTest {
                         random.nextLong(),
                         random.longs(random.nextInt(5)).toArray(),
                         random.nextInt(),
-                        random.nextBoolean());
+                        random.nextBoolean(),
+                        random.nextBoolean()
+                                ? null
+                                : new CacheReport(
+                                        random.nextLong(),
+                                        random.longs(random.nextInt(5)).toArray(),
+                                        0,
+                                        true));
         return List.of(
                 new Hello(1, 2, LEAF, "token"),
                 new Welcome(1, LEAF),

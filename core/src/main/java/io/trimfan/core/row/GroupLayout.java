@@ -176,12 +176,18 @@ public final class GroupLayout {
      * Whether the range is exactly one packed group, so that every read stays inside it. Elements are not inspected.
      */
     public boolean isWellFormed(byte[] bytes, int offset, int size) {
-        if (size < prefixSize || size > MAX_GROUP_SIZE || size > bytes.length - offset) {
-            return false;
+        return size >= 0 && measureGroup(bytes, offset, size) == size;
+    }
+
+    /** Returns the size of the packed group at {@code offset}, or -1 unless it is well-formed and at most {@code maxSize}. */
+    public int measureGroup(byte[] bytes, int offset, int maxSize) {
+        int size = Math.min(maxSize, Math.min(MAX_GROUP_SIZE, bytes.length - offset));
+        if (size < prefixSize) {
+            return -1;
         }
         for (int bit : paddingBits) {
             if (Bytes.isBitSet(bytes, offset, bit)) {
-                return false;
+                return -1;
             }
         }
         long position = prefixSize;
@@ -196,11 +202,11 @@ public final class GroupLayout {
                     && (position + Integer.BYTES > size
                             || Integer.toUnsignedLong(Bytes.getInt(bytes, offset + (int) position))
                                     > features[index].getMaxLength())) {
-                return false;
+                return -1;
             }
             position += getVariableSize(index, bytes, offset + (int) position);
         }
-        return position == size;
+        return position <= size ? (int) position : -1;
     }
 
     public List<FixedSection> getFixedSections() {

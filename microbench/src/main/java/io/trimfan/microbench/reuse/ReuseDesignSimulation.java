@@ -1,6 +1,9 @@
 package io.trimfan.microbench.reuse;
 
-import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +75,7 @@ public final class ReuseDesignSimulation implements Callable<Integer> {
         private final SimulatedLeaf leaf =
                 new SimulatedLeaf((int) ((rowCacheMegabytes << 20) / CACHED_ROW_SIZE), posts.getRevisionLimit());
         private final Map<Design, SimulatedRoot> roots = new EnumMap<>(Design.class);
-        private SignatureId signatureId = new SignatureId(0, 1);
+        private Signature signature = Signature.of(List.of());
         private double nowSeconds;
 
         void restartRoots() {
@@ -84,7 +87,8 @@ public final class ReuseDesignSimulation implements Callable<Integer> {
 
         void changeSignature() {
             leaf.changeSignature();
-            signatureId = new SignatureId(0, random.nextLong());
+            signature = Signature.of(
+                    List.of(Feature.of("f" + Long.toHexString(random.nextLong()), Scope.CANDIDATE, ValueType.INT8)));
         }
 
         void measureIntervals(String event) {
@@ -108,8 +112,8 @@ public final class ReuseDesignSimulation implements Callable<Integer> {
                     random.nextDouble((double) leafRequestsPerSecond * replicasPerRoot / ROOT_REQUESTS_PER_SECOND);
             long[] ids = posts.drawDistinctIds(SimulatedRoot.ROW_COUNT);
             long[] revisions = posts.getRevisions(ids, rootIndex, nowSeconds);
-            var request = new SimulatedRoot.Request(
-                    getNanoTime(), signatureId, ids, revisions, leaf.cacheRows(ids, revisions));
+            var request =
+                    new SimulatedRoot.Request(getNanoTime(), signature, ids, revisions, leaf.cacheRows(ids, revisions));
             if (rootIndex == 0) {
                 roots.values().forEach(root -> root.sendRequest(request));
             } else if (rootIndex < replicasPerRoot) {

@@ -2,7 +2,7 @@ package io.trimfan.microbench.reuse;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.reuse.CacheReport;
 import io.trimfan.reuse.ReuseFormat;
 import io.trimfan.reuse.RowDigest;
@@ -38,7 +38,7 @@ final class SimulatedRoot {
 
     /** A request, and the rows of it that the leaf lacked. */
     @SuppressWarnings("ArrayRecordComponent") // A list would box every key; instances are never compared.
-    record Request(long nowNanos, SignatureId signatureId, long[] ids, long[] revisions, BitSet missingRows) {}
+    record Request(long nowNanos, Signature signature, long[] ids, long[] revisions, BitSet missingRows) {}
 
     private record Answer(long arrivalNanos, SentRows sentRows, CacheReport report, BitSet missingRows) {}
 
@@ -97,11 +97,11 @@ final class SimulatedRoot {
     private CacheMirror getMirror(Request request) {
         if (design == Design.JOURNAL_WITHOUT_BIT) {
             for (int bit = 0; bit < BIT_COUNT; bit++) {
-                mirrors.getMirror("p0", "other-" + bit, new SignatureId(0, 0), request.nowNanos);
+                mirrors.getMirror("p0", "other-" + bit, request.signature, request.nowNanos);
             }
         }
         mirrors.runMaintenance(request.nowNanos);
-        CacheMirror mirror = mirrors.getMirror("p0", "leaf", request.signatureId, request.nowNanos);
+        CacheMirror mirror = mirrors.getMirror("p0", "leaf", request.signature, request.nowNanos);
         totals.resetCount += latestMirror == null || mirror.equals(latestMirror) ? 0 : 1;
         latestMirror = mirror;
         return mirror;

@@ -1,5 +1,6 @@
 package io.trimfan.reuse.leaf;
 
+import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.reuse.leaf.TranspositionKernels.BLOCK_ROW_COUNT;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -39,6 +40,9 @@ final class CachedRowBatch implements TiledBatch {
         this.scratch = scratch;
         tile = new ColumnTile(signature);
         layout = RowLayout.of(tile, scratch.transposer);
+        if (layout.groups().isEmpty()) {
+            throw invalidArgument("signature %s has no candidate features that a leaf can cache", signature);
+        }
         parts = layout.listParts();
         Signature sharedSignature = Signature.of(signature.getFeaturesExcept(Scope.CANDIDATE));
         sharedColumns = new ColumnBatch(sharedSignature, sharedSignature, tile);

@@ -5,7 +5,9 @@ import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A row's header, and the non-nullable scalars and vectors of all its groups, by descending element width. It starts at a
@@ -21,6 +23,7 @@ final class FixedPart implements RowPart {
     private final ElementTransposer transposer;
     private final List<List<SectionCopy>> copiesByGroup = new ArrayList<>();
     private final List<Member> members = new ArrayList<>();
+    private final Map<Feature, Integer> offsets = new LinkedHashMap<>();
     private final int[] featureIndexes;
     private final ElementMatrix[] matrices;
     private final int size;
@@ -46,6 +49,11 @@ final class FixedPart implements RowPart {
     /** Returns the size of this part, including the header. */
     int getSize() {
         return size;
+    }
+
+    /** Returns the offset of each feature in a row, in ascending order. Callers must not modify it. */
+    Map<Feature, Integer> getOffsets() {
+        return offsets;
     }
 
     /** Copies the fixed sections of the converter's current group to the row at {@code rowOffset} of its output. */
@@ -122,6 +130,7 @@ final class FixedPart implements RowPart {
         for (int index = 0; index < features.size(); index++) {
             if (section.contains(layout.getFixedOffset(index))) {
                 int firstElement = (offset + layout.getFixedOffset(index) - section.offset()) / matrix.width;
+                offsets.put(features.get(index), matrix.firstWord * Integer.BYTES + firstElement * matrix.width);
                 members.add(new Member(
                         tile.getSignature().indexOf(features.get(index).name()), matrix, firstElement));
             }

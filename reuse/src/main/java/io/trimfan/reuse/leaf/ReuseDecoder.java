@@ -3,6 +3,7 @@ package io.trimfan.reuse.leaf;
 import io.trimfan.core.LruCache;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.TiledBatch;
 import io.trimfan.reuse.CacheReport;
 import java.lang.foreign.MemorySegment;
@@ -33,14 +34,17 @@ public final class ReuseDecoder {
     private final AtomicLong pin;
     private final LruCache<Signature, CachedRowBatch> batches;
     private final RowResolver resolver = new RowResolver();
+    private final TileScratch scratch;
 
     private ReuseFrame frame = new ReuseFrame();
+    private RowDeriver deriver;
 
     public ReuseDecoder(TrimmedRowCache cache) {
         this.cache = cache;
         pin = cache.createPin();
-        TileScratch scratch = cache.createScratch();
+        scratch = cache.createScratch();
         batches = new LruCache<>(MAX_SIGNATURE_COUNT, signature -> new CachedRowBatch(signature, scratch));
+        deriver = createDeriver();
     }
 
     /**
@@ -52,20 +56,42 @@ public final class ReuseDecoder {
     public Result decodePayload(
             Signature signature, MemorySegment payload, int rowCount, Function<TiledBatch, float[]> scorer) {
         CachedRowBatch batch = batches.getValue(signature);
-        TrimmedRowCache.Section section = cache.openSection(signature.getId());
+        TrimmedRowCache.Section section = cache.openSection(signature);
         try {
             frame.parsePayload(payload, rowCount, batch.getLayout(), section.tag());
+            CacheReport baseReport = frame.hasDelta() ? deriver.deriveRows(frame, section) : null;
             float[] scores = scoreRows(batch, section.tag(), scorer);
-            CacheReport report = cache.insertRows(section, frame);
+            CacheReport report = insertRows(section, scores != null, baseReport);
             return scores != null
                     ? new Scored(scores, rowCount - frame.getInlineCount(), report)
                     : new MissingRows(resolver.copyMissingRows(), report);
         } finally {
-            if (frame.getRetainedSize() > MAX_RETAINED_SIZE) {
+            if (frame.getRetainedSize() + deriver.getRetainedSize() > MAX_RETAINED_SIZE) {
                 frame = new ReuseFrame();
+                deriver = createDeriver();
                 batches.clear();
             }
         }
+    }
+
+    private RowDeriver createDeriver() {
+        return new RowDeriver(cache, signature -> RowLayout.of(new ColumnTile(signature), scratch.transposer));
+    }
+
+    /** After a collision of hashes, a derived row mixes the values of two entities. So only {@code verified} ones are cached. */
+    private CacheReport insertRows(
+            TrimmedRowCache.Section section, boolean verified, @Nullable CacheReport baseReport) {
+        boolean storesRows = verified || frame.getDerivedRows().isEmpty();
+        if (!storesRows) {
+            frame.discardInlineRows();
+        }
+        CacheReport report = cache.insertRows(section, frame);
+        return new CacheReport(
+                report.firstPosition(),
+                report.changes(),
+                report.duplicateRowCount(),
+                storesRows && report.storedAllRows(),
+                baseReport);
     }
 
     /** Returns null if rows are missing. */

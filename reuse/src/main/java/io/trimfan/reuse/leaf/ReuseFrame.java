@@ -10,6 +10,8 @@ import io.trimfan.core.NativeMemory;
 import io.trimfan.reuse.ReuseFormat;
 import io.trimfan.reuse.RowDigest;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -20,12 +22,18 @@ final class ReuseFrame {
     private MemorySegment sharedColumns = MemorySegment.NULL;
     private long journalPosition;
     private final BitSet inlineRows = new BitSet();
+    /** The inline rows that the leaf has derived. They may be wrong until the digest has been verified. */
+    private final BitSet derivedRows = new BitSet();
+
     private int rowCount;
     private int inlineCount;
 
     /** A heap copy of everything after the shared columns. */
     private byte[] bytes = new byte[0];
 
+    private int deltaOffset;
+    private int deltaEnd;
+    private long[] inlineAddresses = new long[0];
     private long[] hashes = new long[0];
     private int[] convertedOffsets = new int[0];
     private MemorySegment convertedRows = MemorySegment.NULL;
@@ -91,12 +99,61 @@ final class ReuseFrame {
 
     /** Returns the address of the {@code index}-th inline row. */
     long getInlineRow(int index) {
-        return convertedRows.address() + convertedOffsets[index];
+        return inlineAddresses[index];
     }
 
     /** Returns an array that starts with the hashes of the rows that are not inline. */
     long[] getHashes() {
         return hashes;
+    }
+
+    boolean hasDelta() {
+        return deltaOffset != deltaEnd;
+    }
+
+    /** Returns a view of the bytes after the inline rows, which are not validated yet. */
+    ByteBuffer getDelta() {
+        return ByteBuffer.wrap(bytes, deltaOffset, deltaEnd - deltaOffset).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    BitSet getDerivedRows() {
+        return derivedRows;
+    }
+
+    /** Writes the hashes of {@code rows}, none of which is inline, to the start of {@code target}. */
+    void copyHashes(BitSet rows, long[] target) {
+        int nextInlineRow = inlineRows.nextSetBit(0);
+        int skippedCount = 0;
+        for (int row = rows.nextSetBit(0), index = 0; row >= 0; row = rows.nextSetBit(row + 1), index++) {
+            for (; nextInlineRow >= 0 && nextInlineRow < row; skippedCount++) {
+                nextInlineRow = inlineRows.nextSetBit(nextInlineRow + 1);
+            }
+            target[index] = hashes[row - skippedCount];
+        }
+    }
+
+    /** Makes {@code rows} inline. They are at {@code offsets} from {@code address}. */
+    void addDerivedRows(BitSet rows, long address, long[] offsets) {
+        int convertedCount = 0;
+        int derivedCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            int inlineIndex = convertedCount + derivedCount;
+            if (inlineRows.get(row)) {
+                inlineAddresses[inlineIndex] = convertedRows.address() + convertedOffsets[convertedCount++];
+            } else if (rows.get(row)) {
+                inlineAddresses[inlineIndex] = address + offsets[derivedCount++];
+            } else {
+                hashes[row - inlineIndex] = hashes[row - convertedCount];
+            }
+        }
+        derivedRows.or(rows);
+        inlineRows.or(rows);
+        inlineCount += derivedCount;
+    }
+
+    /** Leaves no row to be inserted into the cache. */
+    void discardInlineRows() {
+        inlineCount = 0;
     }
 
     /** Loads the slots that an insertion of the inline rows reads. It overwrites the hashes. */
@@ -113,6 +170,7 @@ final class ReuseFrame {
 
     private void readInlineRows(int size) {
         inlineRows.clear();
+        derivedRows.clear();
         for (int bit = 0; bit < size * Byte.SIZE; bit += Long.SIZE) {
             long word = Bytes.getBits(bytes, bit / Byte.SIZE, size * Byte.SIZE - bit);
             for (; word != 0; word &= word - 1) {
@@ -135,5 +193,11 @@ final class ReuseFrame {
             convertedOffsets[index] = converter.convertRow(layout, tag);
         }
         convertedRows = converter.finish(convertedRows);
+        inlineAddresses = Longs.ensureCapacity(inlineAddresses, rowCount, rowCount / 4);
+        for (int index = 0; index < inlineCount; index++) {
+            inlineAddresses[index] = convertedRows.address() + convertedOffsets[index];
+        }
+        deltaOffset = converter.getInputOffset();
+        deltaEnd = end;
     }
 }

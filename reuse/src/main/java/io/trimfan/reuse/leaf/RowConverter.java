@@ -34,22 +34,25 @@ final class RowConverter {
         }
         reserveBytes(layout.fixedPart().getSize());
         copyBytes(ReuseFormat.KEY_SIZE);
-        outputOffset = rowOffset + layout.fixedPart().getSize();
-        for (int groupIndex = 0; groupIndex < layout.groups().size(); groupIndex++) {
-            convertGroup(layout.groups().get(groupIndex));
-            layout.fixedPart().convertGroup(this, groupIndex, rowOffset);
-        }
-        // A last float32 is read as 8 bytes, which should not touch a line of the next row.
-        outputOffset = RowMemory.alignSize(outputOffset + Integer.BYTES);
-        RowMemory.writeHeader(output, rowOffset, outputOffset - rowOffset, tag);
+        convertGroups(layout, rowOffset, Integer.BYTES);
+        outputOffset = rowOffset + RowMemory.finishRow(output, rowOffset, outputOffset, tag);
         return rowOffset;
+    }
+
+    /** Converts the next row of a delta to offset 0 of {@link #output}, without a header, and returns its size. */
+    int convertDeltaRow(RowLayout layout) {
+        outputOffset = 0;
+        reserveBytes(layout.fixedPart().getSize());
+        convertGroups(layout, 0, 0);
+        return outputOffset;
+    }
+
+    int getInputOffset() {
+        return inputOffset;
     }
 
     /** Returns the converted rows in {@code buffer}, or in larger memory that replaces it. */
     MemorySegment finish(MemorySegment buffer) {
-        if (inputOffset != inputEnd) {
-            throw invalidArgument("reuse payload has %d bytes after its last row", inputEnd - inputOffset);
-        }
         MemorySegment rows = NativeMemory.ensureCapacity(buffer, (long) outputOffset + RowMemory.PADDING_SIZE);
         MemorySegment.copy(output, 0, rows, JAVA_BYTE, 0, outputOffset);
         return rows;
@@ -68,11 +71,20 @@ final class RowConverter {
         outputOffset += width;
     }
 
-    private void convertGroup(RowLayout.Group group) {
-        groupOffset = inputOffset + Integer.BYTES;
-        int size = groupOffset <= inputEnd ? Bytes.getInt(input, inputOffset) : -1;
-        if (size > inputEnd - groupOffset || !group.layout().isWellFormed(input, groupOffset, size)) {
-            throw invalidArgument("reuse payload has an inline row that is not a packed row of %s", group.layout());
+    /** Each packed group follows its size, unless {@code sizeFieldWidth} is 0. */
+    private void convertGroups(RowLayout layout, int rowOffset, int sizeFieldWidth) {
+        outputOffset = rowOffset + layout.fixedPart().getSize();
+        for (int groupIndex = 0; groupIndex < layout.groups().size(); groupIndex++) {
+            convertGroup(layout.groups().get(groupIndex), sizeFieldWidth);
+            layout.fixedPart().convertGroup(this, groupIndex, rowOffset);
+        }
+    }
+
+    private void convertGroup(RowLayout.Group group, int sizeFieldWidth) {
+        groupOffset = inputOffset + sizeFieldWidth;
+        int size = group.layout().measureGroup(input, groupOffset, inputEnd - groupOffset);
+        if (size < 0 || (sizeFieldWidth > 0 && size != Bytes.getInt(input, inputOffset))) {
+            throw invalidArgument("reuse payload has a row that is not a packed row of %s", group.layout());
         }
         // A sparse value grows by 2 bytes, and every part by at most 4.
         reserveBytes(3L * size + (long) Integer.BYTES * group.parts().size());

@@ -1,7 +1,5 @@
 package io.trimfan.reuse.leaf;
 
-import static io.trimfan.core.TrimfanException.invalidArgument;
-
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.reuse.ReuseFormat;
@@ -16,9 +14,6 @@ record RowLayout(FixedPart fixedPart, List<Group> groups) {
     /** Creates the parts that fill {@code tile}. */
     static RowLayout of(ColumnTile tile, ElementTransposer transposer) {
         List<GroupLayout> layouts = ReuseFormat.createLayouts(tile.getSignature());
-        if (layouts.isEmpty()) {
-            throw invalidArgument("signature %s has no candidate features that a leaf can cache", tile.getSignature());
-        }
         return new RowLayout(
                 new FixedPart(layouts, tile, transposer),
                 layouts.stream()
@@ -28,8 +23,12 @@ record RowLayout(FixedPart fixedPart, List<Group> groups) {
 
     /** Returns all parts in row order. */
     RowPart[] listParts() {
-        return Stream.concat(Stream.of(fixedPart), groups.stream().flatMap(group -> group.parts.stream()))
-                .toArray(RowPart[]::new);
+        return Stream.concat(Stream.of(fixedPart), Stream.of(listGroupParts())).toArray(RowPart[]::new);
+    }
+
+    /** Returns the parts that follow the fixed one. */
+    GroupPart[] listGroupParts() {
+        return groups.stream().flatMap(group -> group.parts.stream()).toArray(GroupPart[]::new);
     }
 
     private static Group createGroup(GroupLayout layout, ColumnTile tile, ElementTransposer transposer) {

@@ -58,10 +58,13 @@ final class RowMemory {
         return ALL.get(JAVA_BYTE, boundAddress(row) + REFERENCED_OFFSET) != 0;
     }
 
-    /** Completes the header of an unreferenced row of {@code size} bytes at {@code rowOffset}, which has its key. */
-    static void writeHeader(byte[] rows, int rowOffset, int size, int tag) {
+    /** Completes the header of an unreferenced row that has its key and its values, and returns its padded size. */
+    static int finishRow(byte[] rows, int rowOffset, int valueEnd, int tag) {
+        // A last float32 is read as 8 bytes, which should not touch a line of the next row.
+        int size = alignSize(valueEnd - rowOffset + Integer.BYTES);
         Bytes.setInt(rows, rowOffset + REFERENCED_OFFSET, (size / ALIGNMENT) << Byte.SIZE);
         Bytes.setInt(rows, rowOffset + TAG_OFFSET, tag);
+        return size;
     }
 
     static int alignSize(int size) {

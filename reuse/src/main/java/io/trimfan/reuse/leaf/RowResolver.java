@@ -46,14 +46,15 @@ final class RowResolver {
         Bytes.checkSize(totalSize);
     }
 
-    /** Returns whether all rows were found and have the frame's digest. If that differs, all that are not inline are missing. */
+    /** Returns whether all rows were found and have the frame's digest. If that differs, all that the root did not send are missing. */
     boolean verifyRows(ReuseFrame frame) {
         if (missingRows.isEmpty() && !frame.matchesDigest(digest.computeDigest())) {
-            if (frame.getInlineCount() == frame.getRowCount()) {
-                throw invalidArgument("reuse payload has a digest that does not match its inline rows");
-            }
             missingRows.set(0, frame.getRowCount());
             missingRows.andNot(frame.getInlineRows());
+            missingRows.or(frame.getDerivedRows());
+            if (missingRows.isEmpty()) {
+                throw invalidArgument("reuse payload has a digest that does not match its inline rows");
+            }
         }
         return missingRows.isEmpty();
     }

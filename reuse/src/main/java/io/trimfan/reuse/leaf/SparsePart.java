@@ -9,11 +9,13 @@ import static io.trimfan.core.NativeMemory.boundAddress;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.Prefetch;
 import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The nullable scalars of one width: an int32 count, and the 16-bit index and the value of each non-null one. Unlike a bit
+ * The nullable scalars of one width: an int32 count, and the 16-bit index and the value of each non-null one, in any order. Unlike a bit
  * set, that form can be turned into columns at a cost per value, however many features are null.
  */
 final class SparsePart implements GroupPart {
@@ -25,6 +27,7 @@ final class SparsePart implements GroupPart {
     private final ColumnTile tile;
 
     // By the index of a feature within this part.
+    private final List<Feature> features;
     private final int[] featureIndexes;
 
     // Each feature has room for a value and a presence bit of every row, but touches only the lines that it needs.
@@ -42,8 +45,10 @@ final class SparsePart implements GroupPart {
     SparsePart(GroupLayout layout, GroupLayout.SparseSection section, ColumnTile tile) {
         this.section = section;
         this.tile = tile;
-        featureIndexes = IntStream.range(0, section.bitCount())
+        features = IntStream.range(0, section.bitCount())
                 .mapToObj(index -> layout.getFeatures().get(layout.getFeatureOfBit(section.firstBit() + index)))
+                .toList();
+        featureIndexes = features.stream()
                 .mapToInt(feature -> tile.getSignature().indexOf(feature.name()))
                 .toArray();
     }
@@ -63,6 +68,32 @@ final class SparsePart implements GroupPart {
             }
         }
         Bytes.setInt(converter.output, countOffset, count);
+    }
+
+    @Override
+    public List<Feature> getFeatures() {
+        return features;
+    }
+
+    @Override
+    public int getSize(byte[] row, int partOffset) {
+        return Integer.BYTES + Bytes.getInt(row, partOffset) * (Short.BYTES + section.width());
+    }
+
+    @Override
+    public void appendValues(byte[] row, int partOffset, int[] outputIndexes, byte[] output, int outputPartOffset) {
+        int entrySize = Short.BYTES + section.width();
+        int count = Bytes.getInt(output, outputPartOffset);
+        int end = partOffset + getSize(row, partOffset);
+        for (int entry = partOffset + Integer.BYTES; entry != end; entry += entrySize) {
+            int outputIndex = outputIndexes[Bytes.getInt(row, entry) & 0xFFFF];
+            int outputEntry = outputPartOffset + Integer.BYTES + count * entrySize;
+            Bytes.setShort(output, outputEntry, (short) outputIndex);
+            Bytes.setLong(output, outputEntry + Short.BYTES, Bytes.getLong(row, entry + Short.BYTES));
+            // There is no branch on a feature that is left out, whose entry the next one overwrites.
+            count += ~outputIndex >>> (Integer.SIZE - 1);
+        }
+        Bytes.setInt(output, outputPartOffset, count);
     }
 
     @Override

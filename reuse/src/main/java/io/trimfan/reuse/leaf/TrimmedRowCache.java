@@ -3,6 +3,7 @@ package io.trimfan.reuse.leaf;
 import static com.google.common.base.Preconditions.checkState;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.reuse.CacheReport;
 import io.trimfan.reuse.ReuseFormat;
@@ -35,7 +36,7 @@ public final class TrimmedRowCache implements AutoCloseable {
     private static final long SMALL_JOURNAL_SIZE = 1 << 20;
 
     /** The rows of one signature. The tag stands for the signature in cached rows, and is never reassigned. */
-    record Section(SignatureId signatureId, int tag, ChangeJournal journal) {}
+    record Section(Signature signature, int tag, ChangeJournal journal) {}
 
     private final Arena arena = Arena.ofShared();
     private final RandomGenerator random;
@@ -65,20 +66,40 @@ public final class TrimmedRowCache implements AutoCloseable {
         return ring.getCommittedSize();
     }
 
-    Section openSection(SignatureId signatureId) {
+    Section openSection(Signature signature) {
         Section latest = latestSection;
-        if (latest != null && latest.signatureId.equals(signatureId)) {
+        if (latest != null && latest.signature.equals(signature)) {
             return latest;
         }
         long stamp = lock.writeLock();
         try {
-            Section section = sections.get(signatureId);
+            Section section = sections.get(signature.getId());
             if (section == null) {
-                section = new Section(signatureId, ++lastTag, createJournal());
+                section = new Section(signature, ++lastTag, createJournal());
             }
-            sections.putLast(signatureId, section);
+            sections.putLast(signature.getId(), section);
             latestSection = section;
             return section;
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+
+    @Nullable
+    Section findSection(SignatureId signatureId) {
+        long stamp = lock.readLock();
+        try {
+            return sections.get(signatureId);
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+
+    CacheReport reportChanges(Section section, long journalPosition) {
+        long stamp = lock.readLock();
+        try {
+            checkOpen();
+            return section.journal.createReport(journalPosition, 0, true);
         } finally {
             lock.unlock(stamp);
         }

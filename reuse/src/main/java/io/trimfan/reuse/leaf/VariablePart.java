@@ -8,6 +8,7 @@ import io.trimfan.core.Bytes;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
+import java.util.List;
 
 /** One list, string or nullable vector: an int32 size in bytes, which is -1 for null, and the elements. */
 final class VariablePart implements GroupPart {
@@ -50,6 +51,21 @@ final class VariablePart implements GroupPart {
         Bytes.setInt(converter.output, converter.outputOffset, size);
         converter.outputOffset += Integer.BYTES;
         converter.copyBytes(Math.max(size, 0));
+    }
+
+    @Override
+    public List<Feature> getFeatures() {
+        return List.of(feature);
+    }
+
+    @Override
+    public int getSize(byte[] row, int partOffset) {
+        return Integer.BYTES + Math.max(Bytes.getInt(row, partOffset), 0);
+    }
+
+    @Override
+    public void appendValues(byte[] row, int partOffset, int[] outputIndexes, byte[] output, int outputPartOffset) {
+        System.arraycopy(row, partOffset, output, outputPartOffset, getSize(row, partOffset));
     }
 
     @Override

@@ -1,8 +1,12 @@
 package io.trimfan.reuse.root;
 
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.reuse.CacheReport;
 import io.trimfan.reuse.ReuseFormat;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a root believes one leaf holds for one signature. It learns from the root's own frames, and from the leaf's journal of
@@ -14,14 +18,23 @@ public final class CacheMirror {
 
     private static final double SAMPLE_WEIGHT = 0.25;
 
+    /** Another mirror of the same leaf, and the candidate features that its signature lacks. */
+    private record Base(CacheMirror mirror, Signature addedFeatures) {}
+
     private final RowDirectory directory;
+    private final Signature signature;
     private final int bit;
+    private volatile @Nullable Base base;
     private volatile long position;
+    /** The journal's changes that have been applied, which stand for the number of rows that the mirror knows of. */
+    private volatile long changeCount;
+
     private volatile double unknownHitCount;
     private volatile boolean retired;
     volatile long lastUseNanos;
 
-    CacheMirror(RowDirectory directory, int bit) {
+    CacheMirror(RowDirectory directory, Signature signature, int bit) {
+        this.signature = signature;
         this.directory = directory;
         this.bit = bit;
         position = bit == NO_BIT ? ReuseFormat.NO_MIRROR : ReuseFormat.NO_POSITION;
@@ -43,6 +56,19 @@ public final class CacheMirror {
         return unknownRows;
     }
 
+    /** Returns those of {@code unknownRows} that the leaf can derive from another signature's rows, or null if there are none. */
+    public @Nullable RowDelta findDelta(RowKeys keys, BitSet unknownRows) {
+        Base current = base;
+        if (current == null || current.mirror.retired) {
+            return null;
+        }
+        BitSet rows = (BitSet) unknownRows.clone();
+        rows.andNot(current.mirror.findUnknownRows(keys));
+        return rows.isEmpty()
+                ? null
+                : new RowDelta(current.mirror, current.mirror.position, current.addedFeatures, rows);
+    }
+
     /** Returns how many unknown rows per frame the leaf has lately turned out to hold, as it does after a root's restart. */
     public double getUnknownHitCount() {
         return unknownHitCount;
@@ -51,12 +77,13 @@ public final class CacheMirror {
     /** Starts the record of a frame that has {@code inlineRows}, and only the hashes of the other rows. */
     public SentRows recordFrame(RowKeys keys, BitSet unknownRows, BitSet inlineRows) {
         return new SentRows(
-                this, keys.getHashes(), keys.getUncacheableRows(), unknownRows, inlineRows, position, false);
+                this, keys.getHashes(), keys.getUncacheableRows(), unknownRows, inlineRows, position, false, null);
     }
 
     /** Like {@link #recordFrame}, for a frame with the rows that the leaf has just named as missing. */
     public SentRows recordRepair(RowKeys keys, BitSet inlineRows) {
-        return new SentRows(this, keys.getHashes(), keys.getUncacheableRows(), inlineRows, inlineRows, position, true);
+        return new SentRows(
+                this, keys.getHashes(), keys.getUncacheableRows(), inlineRows, inlineRows, position, true, null);
     }
 
     synchronized void applyAnswer(SentRows sent, CacheReport report, BitSet missingRows) {
@@ -86,6 +113,41 @@ public final class CacheMirror {
         applyChanges(report);
     }
 
+    /** Applies the answer to a frame whose delta had this mirror as its base, and asked for {@code sentPosition}. */
+    synchronized void applyBaseAnswer(
+            long sentPosition, @Nullable CacheReport report, long[] hashes, BitSet missingRows) {
+        if (report == null || sentPosition != report.firstPosition()) {
+            retire();
+        } else if (!retired) {
+            setBits(hashes, missingRows, false);
+            applyChanges(report);
+        }
+    }
+
+    /** Selects as the base that of {@code leafMirrors} which holds the most values that this signature reads. */
+    void selectBase(List<CacheMirror> leafMirrors) {
+        int featureCount = signature.getFeatures().size()
+                - signature.getFeaturesExcept(Scope.CANDIDATE).size();
+        Base best = null;
+        long maxValueCount = 0;
+        for (CacheMirror other : leafMirrors) {
+            if (!other.equals(this) && !other.retired) {
+                Signature addedFeatures = ReuseFormat.findAddedFeatures(other.signature, signature);
+                long valueCount = other.changeCount
+                        * (featureCount - addedFeatures.getFeatures().size());
+                if (valueCount > maxValueCount) {
+                    maxValueCount = valueCount;
+                    best = new Base(other, addedFeatures);
+                }
+            }
+        }
+        base = best;
+    }
+
+    Signature getSignature() {
+        return signature;
+    }
+
     int getBit() {
         return bit;
     }
@@ -97,6 +159,7 @@ public final class CacheMirror {
     /** Once this returns, the mirror sets its bit no more. */
     synchronized void retire() {
         retired = true;
+        base = null;
     }
 
     private void setBits(long[] hashes, BitSet rows, boolean value) {
@@ -106,7 +169,7 @@ public final class CacheMirror {
     }
 
     // Answers on different connections overlap and arrive in any order, so each change is applied only at its position.
-    private void applyChanges(CacheReport report) {
+    private synchronized void applyChanges(CacheReport report) {
         if (position == ReuseFormat.NO_POSITION) {
             position = report.firstPosition();
         }
@@ -114,6 +177,7 @@ public final class CacheMirror {
         if (appliedCount >= 0 && appliedCount < report.changes().length) {
             directory.applyChanges(report.changes(), (int) appliedCount, bit);
             position = report.firstPosition() + report.changes().length;
+            changeCount += report.changes().length - appliedCount;
         }
     }
 }

@@ -1,15 +1,17 @@
 package io.trimfan.reuse.root;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.trimfan.core.catalog.SignatureId;
+import com.google.common.collect.Maps;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.reuse.ReuseFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,16 +24,16 @@ public final class CacheMirrors {
     /** A request fetches the values of every row that a mirror of its partitions used within this time lacks. */
     private static final long ACTIVE_NANOS = SECONDS.toNanos(3);
 
-    /** How long a rollback finds its mirrors again, unless their bits are needed. */
+    /** How long a mirror remains for a rollback, and as the base of a newer one, unless its bit is needed. */
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(120);
 
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-    private static final int MIN_FREE_BIT_COUNT = RowDirectory.BIT_COUNT / 4;
+    private static final int MIN_FREE_BIT_COUNT = RowDirectory.BIT_COUNT / 8;
 
     /** Takes about 20 microseconds. */
     private static final int SWEEP_STEP = 4_096;
 
-    private record Key(String partition, String leafId, SignatureId signatureId) {}
+    private record Key(String partition, String leafId, Signature signature) {}
 
     private record ActiveMirror(String leafId, int bit) {}
 
@@ -61,8 +63,8 @@ public final class CacheMirrors {
         trafficStartNanos = nowNanos;
     }
 
-    public CacheMirror getMirror(String partition, String leafId, SignatureId signatureId, long nowNanos) {
-        Key key = new Key(partition, leafId, signatureId);
+    public CacheMirror getMirror(String partition, String leafId, Signature signature, long nowNanos) {
+        Key key = new Key(partition, leafId, signature);
         CacheMirror mirror = mirrors.get(key);
         if (mirror != null && !mirror.isRetired() && nowNanos - mirror.lastUseNanos < REVIEW_INTERVAL_NANOS) {
             return mirror;
@@ -124,11 +126,13 @@ public final class CacheMirrors {
             }
             int bit = freeBits.isEmpty() ? CacheMirror.NO_BIT : freeBits.nextSetBit(0);
             freeBits.clear(0, bit + 1);
-            mirror = new CacheMirror(directory, bit);
+            mirror = new CacheMirror(directory, key.signature, bit);
             mirrors.put(key, mirror);
         }
         mirror.lastUseNanos = nowNanos;
         if (inactive) {
+            mirror.selectBase(List.copyOf(Maps.filterKeys(mirrors, other -> other.leafId.equals(key.leafId))
+                    .values()));
             updateActiveMirrors(nowNanos);
         }
         return mirror;
@@ -142,14 +146,20 @@ public final class CacheMirrors {
         // A pause in all requests expires no mirror: the leaves still hold their rows, which would take minutes to
         // learn again.
         long idleTimeoutNanos = nowNanos - trafficStartNanos > IDLE_TIMEOUT_NANOS ? IDLE_TIMEOUT_NANOS : Long.MAX_VALUE;
-        long timeoutNanos = freeBits.cardinality() < MIN_FREE_BIT_COUNT ? ACTIVE_NANOS : idleTimeoutNanos;
+        long minSpareCount = MIN_FREE_BIT_COUNT
+                + mirrors.values().stream()
+                        .filter(mirror -> mirror.getBit() == CacheMirror.NO_BIT)
+                        .count();
         int availableCount = freeBits.cardinality();
-        for (Iterator<CacheMirror> iterator = mirrors.values().iterator(); iterator.hasNext(); ) {
-            CacheMirror mirror = iterator.next();
-            if (nowNanos - mirror.lastUseNanos > timeoutNanos
+        List<Key> keys = new ArrayList<>(mirrors.keySet());
+        keys.sort(Comparator.comparingLong(key -> requireNonNull(mirrors.get(key)).lastUseNanos - nowNanos));
+        for (Key key : keys) {
+            CacheMirror mirror = requireNonNull(mirrors.get(key));
+            int spareCount = freeBits.cardinality() + releasedBits.cardinality() + sweptBits.cardinality();
+            if (nowNanos - mirror.lastUseNanos > (spareCount < minSpareCount ? ACTIVE_NANOS : idleTimeoutNanos)
                     || (mirror.getBit() == CacheMirror.NO_BIT && availableCount-- > 0)) {
                 releaseMirror(mirror);
-                iterator.remove();
+                mirrors.remove(key);
             }
         }
         updateActiveMirrors(nowNanos);

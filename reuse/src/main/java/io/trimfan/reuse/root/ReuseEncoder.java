@@ -19,6 +19,8 @@ public final class ReuseEncoder {
     private final LruCache<Signature, RowTrimmer> trimmers = new LruCache<>(MAX_SIGNATURE_COUNT, RowTrimmer::new);
     private final RowDigest digest = new RowDigest();
     private final TrimmedRows trimmedRows = new TrimmedRows();
+    private final TrimmedRows deltaRows = new TrimmedRows();
+    private @Nullable DeltaWriter latestDelta;
     private @Nullable KeyedRows latestKeys;
     private @Nullable ReusePayload latestPayload;
 
@@ -41,11 +43,23 @@ public final class ReuseEncoder {
         return latestPayload;
     }
 
+    /** Returns the writer of the deltas of {@code payload} with {@code addedFeatures}, which is valid until a call with other arguments. */
+    public DeltaWriter prepareDelta(ReusePayload payload, Signature addedFeatures) {
+        Projection projection = payload.getProjection();
+        RowTrimmer trimmer = trimmers.getValue(addedFeatures);
+        if (latestDelta == null || !latestDelta.matchesInput(projection, trimmer)) {
+            latestDelta = new DeltaWriter(projection, getKeyedRows(projection).sample, trimmer, deltaRows);
+        }
+        return latestDelta;
+    }
+
     /** Drops the references to the latest snapshot, and the scratch memory if an unusual request left too much. */
     public void releaseSnapshot() {
         latestKeys = null;
         latestPayload = null;
+        latestDelta = null;
         trimmedRows.releaseExcess();
+        deltaRows.releaseExcess();
     }
 
     private KeyedRows getKeyedRows(Projection projection) {

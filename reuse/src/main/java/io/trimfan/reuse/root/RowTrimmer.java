@@ -57,6 +57,16 @@ final class RowTrimmer {
         Bytes.setLong(output.bytes, output.end, snapshot.candidates().ids()[candidate]);
         Bytes.setLong(output.bytes, output.end + Long.BYTES, revision);
         output.end += ReuseFormat.KEY_SIZE;
+        trimGroups(snapshot, candidate, Integer.BYTES, output);
+    }
+
+    /** Appends the form that such a candidate has in a delta. */
+    void trimDeltaRow(FeatureSnapshot snapshot, int candidate, TrimmedRows output) {
+        trimGroups(snapshot, candidate, 0, output);
+    }
+
+    /** Each packed group follows its size, unless {@code sizeFieldWidth} is 0. */
+    private void trimGroups(FeatureSnapshot snapshot, int candidate, int sizeFieldWidth, TrimmedRows output) {
         for (Group group : groups) {
             Row row = requireNonNull(snapshot.findRow(Scope.CANDIDATE, candidate, group.name));
             int groupIndex = row.indexOfGroup(group.name);
@@ -64,9 +74,11 @@ final class RowTrimmer {
             output.reserveBytes((long) Integer.BYTES + GroupTrimmer.getOutputCapacity(row.getBytes(), inputOffset));
             int size = group.trimmers
                     .getValue(row.getLayout(groupIndex))
-                    .trimGroup(row.getBytes(), inputOffset, output.bytes, output.end + Integer.BYTES);
-            Bytes.setInt(output.bytes, output.end, size);
-            output.end += Integer.BYTES + size;
+                    .trimGroup(row.getBytes(), inputOffset, output.bytes, output.end + sizeFieldWidth);
+            if (sizeFieldWidth > 0) {
+                Bytes.setInt(output.bytes, output.end, size);
+            }
+            output.end += sizeFieldWidth + size;
         }
     }
 }

@@ -21,8 +21,11 @@ import io.trimfan.reuse.CacheReport;
 import io.trimfan.reuse.ReuseFormat;
 import io.trimfan.reuse.leaf.ReuseDecoder;
 import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.reuse.root.CacheMirrors;
+import io.trimfan.reuse.root.DeltaWriter;
 import io.trimfan.reuse.root.ReuseEncoder;
 import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.reuse.root.RowDelta;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -32,6 +35,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Synthetic reuse payloads that take the branches of a leaf's cache and decoder, so that the JIT compiles them before traffic. */
 public final class ReuseWarmUp {
@@ -43,6 +47,7 @@ public final class ReuseWarmUp {
 
     private static final int PAYLOADS_PER_ROUND = 400;
     private static final int REQUEST_COUNT = 16;
+    private static final int DELTA_INTERVAL = 17;
     private static final int MIN_ROW_COUNT = 36;
     private static final int ROW_COUNT_STEP = 7;
     private static final int MAX_ROW_COUNT = 300;
@@ -52,12 +57,14 @@ public final class ReuseWarmUp {
     public record Request(MemorySegment payload, int rowCount) {}
 
     private final Signature signature;
+    private final @Nullable Signature base;
     private final Projector projector = new Projector();
     private final ReuseEncoder encoder = new ReuseEncoder();
     private final RandomValues values = new RandomValues(1, 0.85);
     private final List<Row> rows;
 
-    private ReuseWarmUp(Signature signature, List<GroupLayout> layouts) {
+    private ReuseWarmUp(Signature signature, @Nullable Signature base, List<GroupLayout> layouts) {
+        this.base = base;
         this.signature = signature;
         rows = Stream.generate(() -> layouts.stream()
                         .map(layout -> PackedGroup.of(layout, values.generateValues(layout.getFeatures())))
@@ -69,11 +76,16 @@ public final class ReuseWarmUp {
 
     /** Returns requests to send in order, repeatedly. There are none if the signature allows no reuse. */
     public static List<Request> createRequests(Signature signature) {
+        return createRequests(signature, null);
+    }
+
+    /** With a {@code base}, each request has a delta of every fourth row. */
+    private static List<Request> createRequests(Signature signature, @Nullable Signature base) {
         List<GroupLayout> layouts = ReuseFormat.createLayouts(signature);
         return layouts.isEmpty()
                 ? List.of()
                 : IntStream.range(0, REQUEST_COUNT)
-                        .mapToObj(new ReuseWarmUp(signature, layouts)::createRequest)
+                        .mapToObj(new ReuseWarmUp(signature, base, layouts)::createRequest)
                         .toList();
     }
 
@@ -81,6 +93,11 @@ public final class ReuseWarmUp {
     public static void decodeRequests() {
         Signature signature = createSignature();
         List<Request> requests = createRequests(signature);
+        Signature subset = Signature.of(signature.getFeatures().stream()
+                .filter(feature -> feature.name().hashCode() % 4 != 0 && !feature.list())
+                .toList());
+        List<Request> narrowingRequests = createRequests(subset, signature);
+        List<Request> wideningRequests = createRequests(signature, subset);
         for (int round = 0; round < ROUND_COUNT; round++) {
             // Repeating each request marks every row as referenced, so that insertions are dropped.
             int repeatCount = round % 4 == 1 ? 2 : 1;
@@ -94,6 +111,14 @@ public final class ReuseWarmUp {
                                     signature, request.payload, request.rowCount, ReuseWarmUp::loadTiles)
                             .report();
                     position = report.firstPosition() + report.changes().length;
+                    if (index % DELTA_INTERVAL == 0) {
+                        Request narrowing = narrowingRequests.get(index % REQUEST_COUNT);
+                        Request widening = wideningRequests.get(index % REQUEST_COUNT);
+                        var _ = decoder.decodePayload(
+                                subset, narrowing.payload, narrowing.rowCount, ReuseWarmUp::loadTiles);
+                        var _ = decoder.decodePayload(
+                                signature, widening.payload, widening.rowCount, ReuseWarmUp::loadTiles);
+                    }
                 }
             }
         }
@@ -134,9 +159,27 @@ public final class ReuseWarmUp {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 FetchedRows.of(0, null), FetchedRows.of(ids, candidates), inline.build(), ColdStartRows.NONE);
         ReusePayload payload = requireNonNull(encoder.preparePayload(projector.project(snapshot, signature)));
-        MemorySegment bytes = Arena.ofAuto().allocate(payload.getSize(inlineRows));
+        byte[] delta = base == null ? new byte[0] : createDelta(payload, base, inlineRows);
+        MemorySegment bytes = Arena.ofAuto().allocate(payload.getSize(inlineRows) + delta.length);
+        bytes.asSlice(payload.getSize(inlineRows)).copyFrom(MemorySegment.ofArray(delta));
         payload.writePayload(inlineRows, ReuseFormat.NO_POSITION, bytes);
         return new Request(bytes, rowCount);
+    }
+
+    private byte[] createDelta(ReusePayload payload, Signature baseSignature, BitSet inlineRows) {
+        BitSet deltaRows = new BitSet();
+        for (int row = 0; row < payload.getKeys().getRowCount(); row += 4) {
+            deltaRows.set(row, !inlineRows.get(row));
+        }
+        RowDelta delta = new RowDelta(
+                new CacheMirrors(0, 0).getMirror("", "", baseSignature, 0),
+                ReuseFormat.NO_POSITION,
+                ReuseFormat.findAddedFeatures(baseSignature, signature),
+                deltaRows);
+        DeltaWriter writer = encoder.prepareDelta(payload, delta.addedFeatures());
+        byte[] bytes = new byte[(int) writer.getSize(delta)];
+        writer.writeDelta(delta, MemorySegment.ofArray(bytes));
+        return bytes;
     }
 
     private static Signature createSignature() {

@@ -3,7 +3,9 @@ package io.trimfan.root.engine;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
+import io.trimfan.reuse.root.DeltaWriter;
 import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.reuse.root.RowDelta;
 import io.trimfan.reuse.root.SentRows;
 import io.trimfan.transport.Payload;
 import java.util.BitSet;
@@ -83,10 +85,20 @@ final class PayloadFactory {
 
     Payload buildRows(ReusePayload rows, SentRows sentRows) {
         releaseLatestPayload();
-        latestPayload = Payload.create(
-                Payload.checkSize(rows.getSize(sentRows.inlineRows())),
-                target -> rows.writePayload(sentRows.inlineRows(), sentRows.position(), target));
+        long size = rows.getSize(sentRows.inlineRows());
+        RowDelta delta = sentRows.delta();
+        long deltaSize = delta == null ? 0 : prepareDelta(rows, delta).getSize(delta);
+        latestPayload = Payload.create(Payload.checkSize(size + deltaSize), target -> {
+            rows.writePayload(sentRows.inlineRows(), sentRows.position(), target);
+            if (delta != null) {
+                prepareDelta(rows, delta).writeDelta(delta, target.asSlice(size));
+            }
+        });
         return latestPayload;
+    }
+
+    DeltaWriter prepareDelta(ReusePayload rows, RowDelta delta) {
+        return worker.reuseEncoder().prepareDelta(rows, delta.addedFeatures());
     }
 
     /** Frees everything, once the fan-out has sent its last frame. */

@@ -5,20 +5,33 @@ import static java.util.Objects.requireNonNull;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.reuse.root.CacheMirror;
 import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.reuse.root.RowDelta;
 import io.trimfan.reuse.root.SentRows;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends {@code inlineRows}, and only the hashes of the other candidate rows.
  *
- * @param unknownRows the rows that {@code mirror} did not know the leaf to hold
+ * @param unknownRows the rows that {@code mirror} did not know the leaf to hold, except those of {@code delta}
  * @param repair whether the leaf has answered an earlier frame of this attempt with missing rows
  */
-record ReuseTransfer(Signature signature, CacheMirror mirror, BitSet unknownRows, BitSet inlineRows, boolean repair)
+record ReuseTransfer(
+        Signature signature,
+        CacheMirror mirror,
+        BitSet unknownRows,
+        BitSet inlineRows,
+        @Nullable RowDelta delta,
+        boolean repair)
         implements Transfer {
     @Override
     public BitSet findCandidatesToLoad(PayloadFactory payloads) {
-        return requireNonNull(payloads.findReusePayload(signature)).findCandidatesWithoutValues(inlineRows);
+        ReusePayload rows = requireNonNull(payloads.findReusePayload(signature));
+        BitSet candidates = rows.findCandidatesWithoutValues(inlineRows);
+        if (delta != null) {
+            candidates.or(rows.findCandidatesWithoutValues(delta.rows()));
+        }
+        return candidates;
     }
 
     @Override
@@ -27,6 +40,7 @@ record ReuseTransfer(Signature signature, CacheMirror mirror, BitSet unknownRows
         SentRows sentRows = repair
                 ? mirror.recordRepair(rows.getKeys(), inlineRows)
                 : mirror.recordFrame(rows.getKeys(), unknownRows, inlineRows);
+        sentRows = delta == null ? sentRows : sentRows.withDelta(delta);
         return new Body(
                 payloads.buildRows(rows, sentRows),
                 signature,

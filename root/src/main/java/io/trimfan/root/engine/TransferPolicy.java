@@ -9,6 +9,7 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.reuse.root.CacheMirror;
 import io.trimfan.reuse.root.CacheMirrors;
 import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.reuse.root.RowDelta;
 import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.replica.ByteBudget;
 import io.trimfan.root.replica.ClusterView;
@@ -115,10 +116,11 @@ final class TransferPolicy {
         ReusePayload rows = requireNonNull(payloads.findReusePayload(previous.signature()));
         BitSet inlineRows = (BitSet) missingRows.clone();
         inlineRows.or(storedAllRows ? rows.getKeys().getUncacheableRows() : previous.inlineRows());
-        long size = rows.estimateSize(inlineRows.cardinality());
+        RowDelta delta = previous.delta() == null ? null : previous.delta().withoutRows(missingRows);
+        long size = rows.estimateSize(inlineRows.cardinality()) + estimateDeltaSize(rows, delta, payloads);
         int requiredBytes = Ints.saturatedCast(rows.estimateRequiredBytes());
         return account.tryReserveFrames(requiredBytes, size, requiredBytes)
-                ? new ReuseTransfer(previous.signature(), previous.mirror(), inlineRows, inlineRows, true)
+                ? new ReuseTransfer(previous.signature(), previous.mirror(), inlineRows, inlineRows, delta, true)
                 : new PlainTransfer(previous.signature(), null);
     }
 
@@ -148,19 +150,28 @@ final class TransferPolicy {
         if (requestCount.get() <= START_REQUEST_COUNT) {
             connection.getByteBudget().addInitialCredit(requiredBytes);
         }
-        CacheMirror mirror = mirrors.getMirror(partition, connection.getLeafId(), signature.getId(), nowNanos);
+        CacheMirror mirror = mirrors.getMirror(partition, connection.getLeafId(), signature, nowNanos);
         BitSet unknownRows = mirror.findUnknownRows(rows.getKeys());
+        RowDelta delta = connection.acceptsDeltas() ? mirror.findDelta(rows.getKeys(), unknownRows) : null;
+        if (delta != null) {
+            unknownRows.andNot(delta.rows());
+        }
         // While the leaf holds many rows that this root does not know of, asking first is cheaper than sending them.
         double expectedHitCount = Math.min(mirror.getUnknownHitCount(), unknownRows.cardinality());
         boolean probe = rows.estimateSize(expectedHitCount) > PROBE_COST_FACTOR * minSize;
         BitSet inlineRows = probe ? rows.getKeys().getUncacheableRows() : unknownRows;
         long size =
                 rows.estimateSize(unknownRows.cardinality() - (probe ? expectedHitCount : 0)) + (probe ? minSize : 0);
+        size += (probe ? 2 : 1) * estimateDeltaSize(rows, delta, payloads);
         if (size > requiredBytes / 2) {
             largeFrameByLeafId.put(connection.getLeafId(), new LargeFrame(partition, nowNanos));
         }
         return account.tryReserveFrames(requiredBytes, size, requiredBytes)
-                ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, false)
+                ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, delta, false)
                 : null;
+    }
+
+    private static long estimateDeltaSize(ReusePayload rows, @Nullable RowDelta delta, PayloadFactory payloads) {
+        return delta == null ? 0 : payloads.prepareDelta(rows, delta).estimateSize(delta);
     }
 }

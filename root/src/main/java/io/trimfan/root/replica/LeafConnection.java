@@ -149,6 +149,10 @@ public final class LeafConnection implements LinkListener {
         return handshake.getProtocolVersion() >= Message.ROW_REUSE_PROTOCOL_VERSION;
     }
 
+    public boolean acceptsDeltas() {
+        return handshake.getProtocolVersion() >= Message.DELTA_PROTOCOL_VERSION;
+    }
+
     /** Whether the leaf is on this machine, so that bytes cost no network bandwidth. */
     public boolean isLocal() {
         return requireNonNull(link).isLocal();

@@ -10,6 +10,7 @@ import io.trimfan.systemtest.simulation.SimulatedUplink.Discipline;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 
 /** Sends requests to the first root at a given rate, whatever becomes of them. Rates are in simulated time. */
@@ -25,16 +26,24 @@ final class OpenLoopClient {
 
     Duration timeout = ScoreQuery.DEFAULT_TIMEOUT;
     IntSupplier candidateCounts = () -> 16;
+    Function<Duration, CheckedRequest> requestFactory;
 
     private final SimulatedCluster cluster;
     private SimulatedUplink uplink;
 
     OpenLoopClient(SimulatedCluster cluster) {
         this.cluster = cluster;
+        requestFactory = requestTimeout -> new CheckedRequest(cluster, requestTimeout, candidateCounts.getAsInt());
     }
 
     /** Gives the first root a link that carries {@code requestsPerSecond}, and partitions with frames of many sizes. */
     void limitLink(Discipline discipline, int requestsPerSecond) {
+        addPartitions(discipline);
+        limitLink(requestsPerSecond);
+    }
+
+    /** Also gives the first root a link, which has no limit yet. */
+    void addPartitions(Discipline discipline) {
         for (int index = 3; index < PARTITION_COUNT; index++) {
             cluster.registry.deployModel("model" + index, List.of("p" + index));
             cluster.startLeaf("p" + index + "-0");
@@ -44,8 +53,15 @@ final class OpenLoopClient {
         cluster.events.advanceMillis(1000);
         uplink = new SimulatedUplink(cluster.events, discipline);
         cluster.roots.getFirst().process().uplink = uplink;
+    }
+
+    /** Measures the mean bytes of a request, which it returns, and limits the link to {@code requestsPerSecond} of them. */
+    @CanIgnoreReturnValue
+    double limitLink(int requestsPerSecond) {
+        long initialBytes = uplink.sentBytes;
         int requestCount = offerLoad(200, 2).sentCount;
-        uplink.bytesPerSecond = (double) requestsPerSecond * uplink.sentBytes / requestCount;
+        uplink.bytesPerSecond = (double) requestsPerSecond * (uplink.sentBytes - initialBytes) / requestCount;
+        return uplink.bytesPerSecond / requestsPerSecond;
     }
 
     /** Sends Poisson arrivals. Responses that are still due at the end are added to the outcome later. */
@@ -67,7 +83,7 @@ final class OpenLoopClient {
             outcome.refusedCount++;
             return;
         }
-        CheckedRequest request = new CheckedRequest(cluster, timeout, candidateCounts.getAsInt());
+        CheckedRequest request = requestFactory.apply(timeout);
         if (cluster.store.userFetchNanos > 0) {
             engine.invalidateRows(Scope.USER, new long[] {request.getQuery().userId()});
         }
