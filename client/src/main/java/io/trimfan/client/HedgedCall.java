@@ -87,7 +87,7 @@ final class HedgedCall<Q, R> {
         policy.recordRequest();
         var _ = result.whenComplete((_, _) -> serializer.execute(this::cancelAttempts));
         serializer.execute(() -> {
-            RootConnection connection = pool.selectConnection(List.of(), true);
+            RootConnection connection = pool.selectConnection(List.of(), true, Long.MAX_VALUE);
             if (connection == null) {
                 finishCall(Status.UNAVAILABLE.withDescription("no root is known, or the client is closed"));
             } else {
@@ -126,7 +126,7 @@ final class HedgedCall<Q, R> {
         }
         if (wasEjected && isEjected) {
             tryAnotherAttempt(Reason.STALLED);
-        } else if (policy.isWorthHedging(ageNanos, deadlineNanos - getElapsedNanos())) {
+        } else if (policy.isUnusuallySlow(ageNanos)) {
             tryAnotherAttempt(Reason.SLOW);
         }
         if (attempt == attempts.getLast() && hasTimeForAttempt()) {
@@ -145,8 +145,11 @@ final class HedgedCall<Q, R> {
         }
         // Unless the connection is at fault, the same root would give the same answer, and no sooner.
         boolean acceptsAnyRoot = reason == Reason.STALLED || reason == Reason.UNAVAILABLE;
-        RootConnection connection =
-                pool.selectConnection(Lists.transform(attempts, attempt -> attempt.connection), acceptsAnyRoot);
+        // When all roots are slow, hedges would end after the deadline, and their load would delay the other requests
+        // too.
+        long timeoutNanos = reason.isHedge() ? deadlineNanos - getElapsedNanos() : Long.MAX_VALUE;
+        RootConnection connection = pool.selectConnection(
+                Lists.transform(attempts, attempt -> attempt.connection), acceptsAnyRoot, timeoutNanos);
         if (connection == null) {
             return;
         }

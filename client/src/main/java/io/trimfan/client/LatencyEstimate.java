@@ -3,7 +3,6 @@ package io.trimfan.client;
 /** A moving mean and mean deviation of latency, as in TCP's retransmission timer (RFC 6298). Thread-safe. */
 final class LatencyEstimate {
     private static final int SMOOTHING_DIVISOR = 16;
-    private static final int DEVIATION_FACTOR = 4;
 
     // Guarded by this.
     private long meanNanos;
@@ -22,7 +21,7 @@ final class LatencyEstimate {
         return meanNanos;
     }
 
-    synchronized long getUpperBoundNanos() {
-        return meanNanos + DEVIATION_FACTOR * deviationNanos;
+    synchronized long getUpperBoundNanos(int deviationFactor) {
+        return meanNanos + deviationFactor * deviationNanos;
     }
 }

@@ -14,7 +14,12 @@ final class RetryPolicy {
         /** The refused attempt reached no leaf, so the next one costs no budget. */
         REFUSED,
         /** A root answered, but with an internal error or a degraded response. */
-        BAD_ANSWER
+        BAD_ANSWER;
+
+        /** Whether the earlier attempt is still open. */
+        boolean isHedge() {
+            return this == STALLED || this == SLOW;
+        }
     }
 
     static final int MAX_ATTEMPT_COUNT = 3;
@@ -48,9 +53,8 @@ final class RetryPolicy {
         deniedCount++;
     }
 
-    /** Returns whether few responses take {@code elapsedNanos}, and a usual one fits into {@code remainingNanos}. */
-    boolean isWorthHedging(long elapsedNanos, long remainingNanos) {
-        return elapsedNanos > latency.getUpperBoundNanos() && remainingNanos > latency.getMeanNanos();
+    boolean isUnusuallySlow(long elapsedNanos) {
+        return elapsedNanos > latency.getUpperBoundNanos(/* deviationFactor= */ 4);
     }
 
     synchronized boolean tryAcquireAttempt(Reason reason) {
@@ -63,7 +67,7 @@ final class RetryPolicy {
         if (!acquired) {
             return false;
         }
-        if (reason == Reason.STALLED || reason == Reason.SLOW) {
+        if (reason.isHedge()) {
             hedgeCount++;
         } else {
             retryCount++;

@@ -90,6 +90,11 @@ final class Root {
         return refusalShare > OVERLOADED_REFUSAL_SHARE;
     }
 
+    /** Returns whether nearly all of this root's recent responses took less than {@code timeoutNanos}. */
+    boolean isLikelyToAnswerWithin(long timeoutNanos) {
+        return latency.getUpperBoundNanos(/* deviationFactor= */ 2) < timeoutNanos;
+    }
+
     void recordLatency(long latencyNanos) {
         latency.addSample(latencyNanos);
     }

@@ -46,10 +46,13 @@ final class RootPool implements AutoCloseable {
      * available, a first attempt gets any connection, since that one may have recovered.
      *
      * @param acceptsAnyRoot whether an overloaded root, or one of {@code used}, is acceptable
+     * @param timeoutNanos the time within which the root must be likely to answer
      */
     @Nullable
-    RootConnection selectConnection(List<RootConnection> used, boolean acceptsAnyRoot) {
-        Predicate<RootConnection> isUsable = connection -> connection.isAvailable() && !used.contains(connection);
+    RootConnection selectConnection(List<RootConnection> used, boolean acceptsAnyRoot, long timeoutNanos) {
+        Predicate<RootConnection> isUsable = connection -> connection.isAvailable()
+                && !used.contains(connection)
+                && connection.getRoot().isLikelyToAnswerWithin(timeoutNanos);
         RootConnection selected = selectAmong(
                 root -> !root.isEjected()
                         && (acceptsAnyRoot || !root.isOverloaded())

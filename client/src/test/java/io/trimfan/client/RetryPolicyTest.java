@@ -34,13 +34,12 @@ class RetryPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10, 25, 40, true", "10, 25, 110, false", "20, 80, 60, false"})
+    @CsvSource({"10, 25, 40, true", "10, 25, 25, false", "20, 80, 60, false"})
     void onlyUnusualLatencyIsHedged(int minMillis, int maxMillis, int elapsedMillis, boolean expected) {
         new SplittableRandom(1)
                 .longs(200, minMillis * MILLISECOND, maxMillis * MILLISECOND)
                 .forEach(policy::recordLatency);
-        assertThat(policy.isWorthHedging(elapsedMillis * MILLISECOND, (120 - elapsedMillis) * MILLISECOND))
-                .isEqualTo(expected);
+        assertThat(policy.isUnusuallySlow(elapsedMillis * MILLISECOND)).isEqualTo(expected);
     }
 
     private long acquireAll(RetryPolicy.Reason reason) {
