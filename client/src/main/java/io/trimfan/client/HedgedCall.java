@@ -14,7 +14,9 @@ import io.grpc.SynchronizationContext;
 import io.trimfan.client.RetryPolicy.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -63,7 +65,7 @@ final class HedgedCall<Q, R> {
 
     // Accessed only in serializer.
     private final List<Attempt> attempts = new ArrayList<>();
-    private final List<Root> degradedRoots = new ArrayList<>();
+    private final Map<Root, R> degradedResponses = new HashMap<>();
     private @Nullable Reply<R> fallback;
     private boolean denied;
     private SynchronizationContext.@Nullable ScheduledHandle timer;
@@ -176,7 +178,7 @@ final class HedgedCall<Q, R> {
                 acceptReply(attempt, reply);
                 return;
             }
-            degradedRoots.add(root);
+            degradedResponses.put(root, response);
             if (fallback == null || call.qualityOrder().compare(response, fallback.response()) > 0) {
                 fallback = reply;
             }
@@ -192,8 +194,7 @@ final class HedgedCall<Q, R> {
             default -> Reason.BAD_ANSWER;
         };
         if (reason == Reason.BAD_ANSWER) {
-            // A degraded response can be quick, and must not make its root look fast.
-            root.recordLatency(deadlineNanos);
+            root.recordBadAnswer(System.nanoTime() - attempt.startNanos, deadlineNanos);
         }
         if (listOpenAttempts().isEmpty()) {
             tryAnotherAttempt(reason);
@@ -208,7 +209,7 @@ final class HedgedCall<Q, R> {
         Root root = winner.connection.getRoot();
         root.recordLatency(now - winner.startNanos);
         policy.recordLatency(now - winner.startNanos);
-        degradedRoots.forEach(Root::addStrike);
+        degradedResponses.keySet().forEach(Root::addStrike);
         root.clearStrikes();
         for (Attempt loser : listOpenAttempts()) {
             if (loser.startNanos - winner.startNanos < 0) {
@@ -220,6 +221,12 @@ final class HedgedCall<Q, R> {
 
     private void finishCall(Status status) {
         if (fallback != null) {
+            R best = fallback.response();
+            degradedResponses.forEach((root, response) -> {
+                if (call.qualityOrder().compare(response, best) < 0) {
+                    root.addStrike();
+                }
+            });
             result.complete(fallback);
         } else {
             Status failure = status.isOk() ? Status.INTERNAL.withDescription("the root sent no message") : status;

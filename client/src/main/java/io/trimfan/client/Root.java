@@ -28,6 +28,8 @@ final class Root {
     private final InetSocketAddress address;
     private final List<RootConnection> connections;
     private final LatencyEstimate latency = new LatencyEstimate();
+    // A bad answer can be quick, and must not attract traffic, so here it counts as a whole deadline.
+    private final LatencyEstimate balancingLatency = new LatencyEstimate();
     private final AtomicInteger strikeCount = new AtomicInteger();
     private volatile double refusalShare;
     private volatile long ejectionEndNanos = System.nanoTime();
@@ -74,9 +76,10 @@ final class Root {
             cost += connection.getOpenCallCount();
         }
         cost *= 1 + REFUSAL_COST_FACTOR * refusalShare;
-        long otherNanos = other.latency.getMeanNanos();
-        double latencyRatio =
-                otherNanos == 0 ? 1 : Math.clamp((double) latency.getMeanNanos() / otherNanos, 1, MAX_LATENCY_RATIO);
+        long otherNanos = other.balancingLatency.getMeanNanos();
+        double latencyRatio = otherNanos == 0
+                ? 1
+                : Math.clamp((double) balancingLatency.getMeanNanos() / otherNanos, 1, MAX_LATENCY_RATIO);
         // Squared, because the share of late responses grows faster than the mean latency.
         return cost * latencyRatio * latencyRatio;
     }
@@ -97,9 +100,15 @@ final class Root {
 
     void recordLatency(long latencyNanos) {
         latency.addSample(latencyNanos);
+        balancingLatency.addSample(latencyNanos);
     }
 
-    /** Records that this root's response was degraded, and another root's response to the same request was not. */
+    void recordBadAnswer(long latencyNanos, long deadlineNanos) {
+        latency.addSample(latencyNanos);
+        balancingLatency.addSample(deadlineNanos);
+    }
+
+    /** Records that this root's response was degraded, and another root's response to the same request was better. */
     void addStrike() {
         if (strikeCount.incrementAndGet() >= STRIKES_FOR_EJECTION) {
             ejectionEndNanos = System.nanoTime() + EJECTION_DURATION.toNanos();

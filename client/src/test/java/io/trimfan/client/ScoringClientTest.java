@@ -243,6 +243,19 @@ class ScoringClientTest {
     }
 
     @Test
+    void rootWithFewerScoresIsEjectedWhileNoRootIsComplete() {
+        connect(first, second);
+        first.degraded = true;
+        second.degraded = true;
+        second.scoreCount = 39;
+
+        while (client.getAvailableRoots().contains(first.getAddress())) {
+            assertThat(client.score(REQUEST).join().getComplete()).isFalse();
+        }
+        assertThat(client.getAvailableRoots()).contains(second.getAddress());
+    }
+
+    @Test
     void degradedResponseIsReturnedIfNoRootHasABetterOne() {
         connect(first, second);
         first.degraded = true;
