@@ -23,6 +23,20 @@ refuse the lists that the previous release documented as safe, including the fix
 evidence: pandas sorts categories, and a list that is sorted only under the character reading is ambiguous under any version. Still
 undetected without `--verify`: a re-saved list that is sorted under both readings or under neither, and has no change of case or script.
 
+Real files showed that this was not rare, so the version no longer counts. Each row is the same 25 random lists of cities, dishes and tags,
+scored without an option:
+
+| Saved by | Version as the fallback: right, refused, wrong | Text only: right, refused, wrong |
+| --- | --- | --- |
+| 3.2.0 from pandas | 0, 25, 0 | 0, 25, 0 |
+| The same, saved again by 3.4.2 | 1, 20, **4** | 0, 25, 0 |
+| 3.2.0 from Polars | 5, 20, 0 | 5, 20, 0 |
+| 3.4.2 from pandas | 25, 0, 0 | 5, 20, 0 |
+
+The cost is the last row: those 20 now need `--verify`, which publication asks for anyway, or `--intact-categories`, with which all 25 were
+right. The order also outranks letter case now, because `crêpeA`, `paellaB`, `saladC` is saved as `crêpe`, `Apaella`, `Bsalad`. A list
+with seven disputed offsets that is sorted only under the byte reading is accepted.
+
 ## Files without an order
 
 Two pandas appends leave files with random names, and name order stored the older value.

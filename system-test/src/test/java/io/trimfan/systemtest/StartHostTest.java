@@ -38,6 +38,9 @@ class StartHostTest {
                 .content()
                 .contains("store --id 8 --shard 1 --advertise l2:7400");
         assertThat(startStoreNode("l2")).isEqualTo(first);
+        Path rotatedLog = Files.move(directory.resolve("logs/store.log"), directory.resolve("logs/store.log.1"));
+        Files.copy(rotatedLog, directory.resolve("logs/store.log"));
+        assertThat(startStoreNode("l2")).isEqualTo(first);
 
         first.destroyForcibly();
         await().atMost(TestCluster.TIMEOUT).until(() -> !Files.exists(Path.of("/proc/" + first.pid(), "fd/1")));
