@@ -14,7 +14,7 @@ kind: Deployment
 metadata:
   name: root
 spec:
-  # Longer than clients cache DNS records, so they learn of a new root before the old ones are gone.
+  # Longer than clients cache DNS records, so they learn of a new root before the old ones terminate.
   minReadySeconds: 60
   strategy:
     rollingUpdate: {maxSurge: 25%, maxUnavailable: 0}

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * A response with each result's scores replaced by their count and CRC32C, which is 15 times smaller on the main job.
+ * A response with each result's scores replaced by their count and CRC32C, which is 15 times smaller on the main benchmark.
  * A CRC detects every error that is confined to one score, and misses any other with probability 2^-32.
  *
  * @param strippedResponse a serialized {@link ScoreResponse} without scores

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 
 /**
  * The targets of every fault of a workload, drawn from its seed before the cluster starts. Knowing them in advance
- * keeps every other link off the proxy, which could not carry the main job's 4 GB/s without distorting it.
+ * keeps every other link off the proxy, which could not carry the main benchmark's 4 GB/s without distorting it.
  */
 record FaultPlan(List<PlannedFault> faults) {
     /** A fault, its targets, and the links that it blocks or delays. */

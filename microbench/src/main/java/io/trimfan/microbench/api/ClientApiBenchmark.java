@@ -40,7 +40,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
- * Sends the main job's request at a fixed rate, and prints the CPU time (kernel included) and the allocation per call
+ * Sends the main benchmark's request at a fixed rate, and prints the CPU time (kernel included) and the allocation per call
  * of the server's threads. It is not a JMH benchmark, because a closed loop would hide the cost of wake-ups.
  *
  * <p>Arguments: {@code grpc|json|stub}, {@code answer|refuse}, calls per second, and optionally a credentials file,

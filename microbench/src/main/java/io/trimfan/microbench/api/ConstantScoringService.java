@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the main job's request at once, with a result that was computed in advance, or refuses everything. */
+/** Answers the main benchmark's request at once, with a result that was computed in advance, or refuses everything. */
 final class ConstantScoringService implements ScoringService {
     private static final int CANDIDATE_COUNT = 900;
     private static final int PARTITION_COUNT = 40;

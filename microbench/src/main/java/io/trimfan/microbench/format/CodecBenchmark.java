@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.openjdk.jmh.annotations.Benchmark;
 
-/** Packing and validating one main-job candidate row, and validating the main job's largest payload. */
+/** Packing and validating one candidate row of the main benchmark, and validating its largest payload. */
 public class CodecBenchmark extends FormatBenchmark {
     private final Dataset dataset = DataShape.MAIN.createDataset();
     private final RowPacker packer = new RowPacker(dataset.getFeatures(Scope.CANDIDATE));

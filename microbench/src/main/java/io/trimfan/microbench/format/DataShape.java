@@ -9,7 +9,7 @@ import io.trimfan.core.feature.Scope;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
-/** Variations of the main job's candidate features. */
+/** Variations of the main benchmark's candidate features. */
 public enum DataShape {
     MAIN,
     /** Only the 390 non-nullable features. */

@@ -29,7 +29,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * A leaf's time from a received payload to its scores, for each model of the main job, with row reuse and without. The
+ * A leaf's time from a received payload to its scores, for each model of the main benchmark, with row reuse and without. The
  * models take turns, so that each frame finds the CPU caches cold. Every reuse frame must give the plain frame's scores.
  *
  * <p>Arguments: a {@link DataShape}, the rows per frame, the fraction of them that is inline, and the frames per model.

@@ -15,7 +15,7 @@ import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Setup;
 
-/** The root's time per request, from fetched rows to the payloads of the main job's 14 signatures. */
+/** The root's time per request, from fetched rows to the payloads of the main benchmark's 14 signatures. */
 @SuppressWarnings("NullAway.Init") // JMH initializes the fields.
 public class ProjectionBenchmark extends ColdCacheBenchmark {
     @Param("MAIN")

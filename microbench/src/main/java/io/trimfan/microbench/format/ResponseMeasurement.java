@@ -32,7 +32,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
-/** Prints the time and size of what a root does with one result of the main job, after its leaves have answered. */
+/** Prints the time and size of what a root does with one result of the main benchmark, after its leaves have answered. */
 public final class ResponseMeasurement {
     private static final int CANDIDATE_COUNT = 900;
     private static final int PARTITION_COUNT = 40;

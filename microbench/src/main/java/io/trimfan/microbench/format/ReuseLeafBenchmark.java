@@ -30,7 +30,7 @@ import org.openjdk.jmh.annotations.TearDown;
 public class ReuseLeafBenchmark extends ColdCacheBenchmark {
     private static final int ROW_COUNT = 900;
 
-    /** The main job's models 0, 7 and 1 read 8%, 23% and 35% of the features. */
+    /** The main benchmark's models 0, 7 and 1 read 8%, 23% and 35% of the features. */
     @Param("7")
     public int model;
 

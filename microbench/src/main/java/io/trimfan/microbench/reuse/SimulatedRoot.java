@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedRoot {
     static final int ROW_COUNT = 900;
 
-    // The sizes are those of the main job's average signature.
+    // The sizes are those of the main benchmark's average signature.
     private static final int ROW_SIZE = 255;
     private static final int NON_CANDIDATE_SIZE = 17_700;
     private static final int FRAME_HEADER_SIZE = 64;

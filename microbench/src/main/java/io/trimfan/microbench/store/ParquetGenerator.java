@@ -13,7 +13,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 
-/** Writes random main-job candidates with DuckDB's defaults. Arguments: {@code FILE ROW_COUNT}. */
+/** Writes random candidates of the main benchmark with DuckDB's defaults. Arguments: {@code FILE ROW_COUNT}. */
 public final class ParquetGenerator {
     private ParquetGenerator() {}
 

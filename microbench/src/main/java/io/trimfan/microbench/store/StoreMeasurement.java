@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Loads the main job's candidates into a scratch store, then fetches their cache misses through five clients while
+ * Loads the main benchmark's candidates into a scratch store, then fetches their cache misses through five clients while
  * updates run. Arguments: {@code URI FETCHES_PER_SECOND [SERVER_PID...]}.
  */
 public final class StoreMeasurement {

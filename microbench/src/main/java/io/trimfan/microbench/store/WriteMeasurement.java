@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 
 /**
- * Writes single rows of the main job to a scratch store at a fixed rate. If a node fails meanwhile, the greatest
+ * Writes single rows of the main benchmark to a scratch store at a fixed rate. If a node fails meanwhile, the greatest
  * latency is how long writes stalled. Arguments: {@code URI WRITES_PER_SECOND SECONDS RUN_COUNT [SERVER_PID...]}.
  */
 public final class WriteMeasurement {

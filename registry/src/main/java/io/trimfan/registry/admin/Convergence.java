@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /** A deployment, beside what the leaves of its partitions report. */
 public record Convergence(Deployment deployment, List<String> partitions, List<RegisteredLeaf> leaves) {
     public static final String UNSERVED_CANARY_MESSAGE =
-            "no leaf runs the canary, so it gets no traffic; see 'trimfan status'. If the leaves of a canary by leaf are gone, 'rollout start' selects others";
+            "no leaf runs the canary, so it gets no traffic; see 'trimfan status'. If the leaves of a canary by leaf are offline, 'rollout start' selects others";
 
     /** Returns the IDs of the online leaves that do not serve their version yet. */
     public List<String> getPendingLeaves() {

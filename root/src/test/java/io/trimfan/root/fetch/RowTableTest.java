@@ -74,7 +74,7 @@ class RowTableTest {
 
     @Test
     void revisionsOutlastValuesAndTheNewestRowsHaveBoth() {
-        // The main job's proportions: 1 million rows of 1.1 KB in 392 MB.
+        // The main benchmark's proportions: 1 million rows of 1.1 KB in 392 MB.
         RowTable table = new RowTable(392 << 13);
         long[] ids = LongStream.range(0, 1_000_000 >> 7).toArray();
         Arrays.stream(ids).forEach(id -> table.putEntry(id, 0, createEntry(TestRows.createRow(id, 1100), 0), 0));
