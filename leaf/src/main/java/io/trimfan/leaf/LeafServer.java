@@ -132,7 +132,7 @@ public final class LeafServer implements AutoCloseable {
     }
 
     private void warmUpModel(LoadedModel model) {
-        if (!model.warmUp()) {
+        if (!model.warmUp(options.expectsRowReuse())) {
             logger.warn("The warm-up of {} timed out, so its first requests may be slow", model.getName());
         }
         if (!requestPathWarm) {

@@ -75,8 +75,8 @@ public final class LoadedModel {
     }
 
     /** Returns whether the JIT compiled the scorer before the warm-up's timeout. */
-    boolean warmUp() {
-        return compiledModel.warmUp();
+    boolean warmUp(boolean expectsRowReuse) {
+        return compiledModel.warmUp() && (!expectsRowReuse || compiledModel.warmUpWordKernels());
     }
 
     BatchScorer createScorer() {

@@ -6,6 +6,8 @@ import com.google.common.primitives.Bytes;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.TiledBatch;
+import io.trimfan.core.column.WordBatch;
+import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
 import io.trimfan.core.snapshot.Projector;
@@ -124,6 +126,9 @@ final class ReuseLink {
         ReuseDecoder.Result result =
                 decoder.decodePayload(signature, MemorySegment.ofArray(bytes), plain.getRowCount(), batch -> {
                     assembled.add(TileReader.rebuildPayload(batch, batch.getPreferredTileRowCount()));
+                    if (WordLayout.supportsSignature(signature)) {
+                        WordAssertions.assertWordsEqualPayload((WordBatch) batch, assembled.getFirst());
+                    }
                     assembled.add(TileReader.rebuildPayload(batch, ColumnTile.MAX_ROW_COUNT));
                     return new float[0];
                 });

@@ -11,6 +11,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
+import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.testing.FeatureProviders;
 import io.trimfan.core.testing.Mutations;
@@ -91,6 +92,13 @@ class ReusePropertyTest implements FeatureProviders {
 
             assertThat(link.sendUnknownRows(snapshot, catalog.getUnionSignature()).missingRows().stream())
                     .isEmpty();
+            Signature wordSignature = Signature.of(catalog.getFeatures().stream()
+                    .filter(WordLayout::supportsFeature)
+                    .toList());
+            if (link.preparePayload(snapshot, wordSignature) != null) {
+                assertThat(link.sendUnknownRows(snapshot, wordSignature).missingRows().stream())
+                        .isEmpty();
+            }
         }
     }
 

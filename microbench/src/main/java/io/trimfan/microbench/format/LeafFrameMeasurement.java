@@ -139,6 +139,7 @@ public final class LeafFrameMeasurement {
             signature = model.getSignature();
             CompiledModel compiled = CompiledModel.compile(model);
             compiled.warmUp();
+            compiled.warmUpWordKernels();
             scorer = compiled.createScorer();
             plainScorer = CompiledModel.compile(model).createScorer();
             batch = new ColumnBatch(signature, signature);

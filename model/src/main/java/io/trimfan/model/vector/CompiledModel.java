@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.WordBatch;
+import io.trimfan.core.column.WordLayout;
 import io.trimfan.model.LinearModel;
 import io.trimfan.model.Model;
 import io.trimfan.model.TreeEnsemble;
@@ -13,12 +15,37 @@ import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A model in the form that the columnar scorers read. It is immutable, and all threads share it. */
 public final class CompiledModel {
     /** The model compiled for one scorer class. */
-    private record Variant(Supplier<BatchScorer> scorerFactory, WarmUp warmUp) {}
+    private record Variant(
+            Supplier<BatchScorer> scorerFactory,
+            WarmUp warmUp,
+            @Nullable WarmUp wordWarmUp) {
+        Variant(Supplier<BatchScorer> scorerFactory, WarmUp warmUp) {
+            this(scorerFactory, warmUp, null);
+        }
+
+        /** Returns a variant that passes each {@link WordBatch} of at least {@code minRowCount} rows to a word scorer. */
+        Variant withWordScorer(Supplier<WordScorer> wordScorerFactory, int minRowCount, WarmUp newWordWarmUp) {
+            Supplier<BatchScorer> factory = () -> {
+                BatchScorer tileScorer = scorerFactory.get();
+                WordScorer wordScorer = wordScorerFactory.get();
+                return (batch, scores) -> {
+                    if (batch instanceof WordBatch wordBatch && batch.getRowCount() >= minRowCount) {
+                        wordScorer.scoreBatch(wordBatch, scores);
+                    } else {
+                        tileScorer.scoreBatch(batch, scores);
+                    }
+                };
+            };
+            return new Variant(factory, warmUp, newWordWarmUp);
+        }
+    }
 
     private final Signature signature;
 
@@ -37,6 +64,10 @@ public final class CompiledModel {
                 LinearColumns columns = new LinearColumns(linear);
                 Variant variant =
                         new Variant(() -> new LinearScorer(columns, linear.bias(), linear.link()), WarmUp.LINEAR);
+                if (WordLayout.supportsSignature(model.getSignature())) {
+                    variant = variant.withWordScorer(
+                            () -> new WordLinearScorer(columns, linear.bias(), linear.link()), 1, WarmUp.WORD_LINEAR);
+                }
                 yield new CompiledModel(model, List.of(variant));
             }
             case TreeEnsemble ensemble -> {
@@ -94,12 +125,28 @@ public final class CompiledModel {
         return variants.reversed().stream().allMatch(variant -> variant.warmUp().runOnce());
     }
 
+    /** Equals {@link #warmUp} for the additional kernels that score a {@link WordBatch}. */
+    @CanIgnoreReturnValue
+    public boolean warmUpWordKernels() {
+        return variants.stream()
+                .map(Variant::wordWarmUp)
+                .filter(Objects::nonNull)
+                .allMatch(WarmUp::runOnce);
+    }
+
     private static Variant compileTrees(TreeEnsemble ensemble, TreeAlgorithm algorithm) {
         return switch (algorithm) {
             case SCAN -> {
                 ScanTrees trees = new ScanTrees(ensemble);
                 WarmUp warmUp = ensemble.precision() == Precision.FLOAT32 ? WarmUp.FLOAT32_SCAN : WarmUp.FLOAT64_SCAN;
-                yield new Variant(() -> new ScanTreeScorer(ensemble, trees), warmUp);
+                Variant variant = new Variant(() -> new ScanTreeScorer(ensemble, trees), warmUp);
+                // Fewer rows than that reach only a small part of a tree.
+                int minRowCount = trees.maxLeafCount / 2;
+                yield WordLayout.supportsSignature(ensemble.getSignature())
+                                && WordTreeScorer.supportsEnsemble(ensemble, trees)
+                        ? variant.withWordScorer(
+                                () -> new WordTreeScorer(ensemble, trees), minRowCount, WarmUp.WORD_TREES)
+                        : variant;
             }
             case INDEX -> {
                 IndexTrees trees = new IndexTrees(ensemble);

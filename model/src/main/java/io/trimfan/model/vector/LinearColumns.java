@@ -1,5 +1,6 @@
 package io.trimfan.model.vector;
 
+import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.LinearModel;
 import java.util.Arrays;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinearColumns {
     /** The terms of user and context features. */
-    final LinearTerm[] requestTerms;
+    private final LinearTerm[] requestTerms;
 
     // By column.
     final LinearTerm[] terms;
@@ -47,5 +48,32 @@ final class LinearColumns {
             weights[column] = term.weights[elementIndexes[column]];
             nullValues[column] = term.nullValue;
         }
+    }
+
+    float sumRequestTerms(ColumnTile tile, float bias) {
+        float sum = bias;
+        for (LinearTerm term : requestTerms) {
+            sum = addRequestTerm(tile, term, sum);
+        }
+        return sum;
+    }
+
+    private static float addRequestTerm(ColumnTile tile, LinearTerm term, float initialSum) {
+        boolean isNull = tile.getValueCount(term.featureIndex) == 0;
+        if (term.bucketWeights != null) {
+            return isNull
+                    ? initialSum + term.nullValue
+                    : term.bucketWeights.addList(
+                            tile.getListAddress(term.featureIndex, 0),
+                            tile.getListLength(term.featureIndex, 0),
+                            initialSum);
+        }
+        float sum = initialSum;
+        long address = tile.getElementAddress(term.featureIndex, 0);
+        for (float weight : term.weights) {
+            sum += weight * (isNull ? term.nullValue : Elements.readFloat(address, term.type));
+            address += term.type.getByteWidth();
+        }
+        return sum;
     }
 }

@@ -31,10 +31,10 @@ final class LinearKernels {
     /** For each combination of one vector's presence bits: the index of each lane's value, or -1 if it is null. */
     private static final int[] EXPANSION_TABLE = new int[EXPANDS_BY_TABLE ? (1 << INT_LANE_COUNT) * INT_LANE_COUNT : 0];
 
-    private static final int FLOAT16_SHIFT = 13;
-    private static final int FLOAT16_MAGNITUDE_MASK = 0x7fff << FLOAT16_SHIFT;
-    private static final int FLOAT16_EXPONENT_OFFSET = (127 - 15) << 23;
-    private static final float FLOAT16_MIN_NORMAL = 0x1p-14f;
+    static final int FLOAT16_SHIFT = 13;
+    static final int FLOAT16_MAGNITUDE_MASK = 0x7fff << FLOAT16_SHIFT;
+    static final int FLOAT16_EXPONENT_OFFSET = (127 - 15) << 23;
+    static final float FLOAT16_MIN_NORMAL = 0x1p-14f;
 
     static {
         for (int index = 0; index < EXPANSION_TABLE.length; index++) {

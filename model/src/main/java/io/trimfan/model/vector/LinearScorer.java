@@ -1,8 +1,5 @@
 package io.trimfan.model.vector;
 
-import static io.trimfan.core.NativeMemory.ALL;
-import static io.trimfan.core.NativeMemory.FLOAT;
-
 import io.trimfan.core.NativeMemory;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.TiledBatch;
@@ -45,40 +42,13 @@ final class LinearScorer implements BatchScorer {
         for (int firstRow = 0; firstRow < batch.getRowCount(); ) {
             ColumnTile tile = batch.loadTile(firstRow, batch.getPreferredTileRowCount());
             if (firstRow == 0) {
-                requestSum = sumRequestTerms(tile);
+                requestSum = columns.sumRequestTerms(tile, bias);
             }
             ScalarKernels.fillFloats(sums.address(), tile.getRowCount(), requestSum);
             addColumns(tile);
-            writeScores(scores, firstRow, tile.getRowCount());
+            ScalarKernels.applyLink(link, sums.address(), scores, firstRow, tile.getRowCount());
             firstRow += tile.getRowCount();
         }
-    }
-
-    private float sumRequestTerms(ColumnTile tile) {
-        float sum = bias;
-        for (LinearTerm term : columns.requestTerms) {
-            sum = addRequestTerm(tile, term, sum);
-        }
-        return sum;
-    }
-
-    private static float addRequestTerm(ColumnTile tile, LinearTerm term, float initialSum) {
-        boolean isNull = tile.getValueCount(term.featureIndex) == 0;
-        if (term.bucketWeights != null) {
-            return isNull
-                    ? initialSum + term.nullValue
-                    : term.bucketWeights.addList(
-                            tile.getListAddress(term.featureIndex, 0),
-                            tile.getListLength(term.featureIndex, 0),
-                            initialSum);
-        }
-        float sum = initialSum;
-        long address = tile.getElementAddress(term.featureIndex, 0);
-        for (float weight : term.weights) {
-            sum += weight * (isNull ? term.nullValue : Elements.readFloat(address, term.type));
-            address += term.type.getByteWidth();
-        }
-        return sum;
     }
 
     private void addColumns(ColumnTile tile) {
@@ -151,11 +121,5 @@ final class LinearScorer implements BatchScorer {
         convertedAddress[0] = addresses[column];
         addValues(type, convertedAddress, unitWeight, 0, 1, convertedValues, valueCount);
         addresses[column] = convertedValues.address();
-    }
-
-    private void writeScores(float[] scores, int firstRow, int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            scores[firstRow + row] = link.apply(ALL.get(FLOAT, sums.address() + (long) row * Float.BYTES));
-        }
     }
 }

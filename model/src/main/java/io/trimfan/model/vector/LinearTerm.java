@@ -12,6 +12,7 @@ final class LinearTerm {
     final int featureIndex;
     final ValueType type;
     final boolean perCandidate;
+    final boolean nullable;
     final float nullValue;
     final float[] weights;
 
@@ -22,6 +23,7 @@ final class LinearTerm {
         this.featureIndex = featureIndex;
         type = feature.type();
         perCandidate = feature.scope().isPerCandidate();
+        nullable = feature.nullable();
         nullValue = term.nullValue();
         weights = term.copyWeights();
         bucketWeights = feature.list() ? new BucketWeights(weights) : null;

@@ -6,6 +6,7 @@ import static io.trimfan.core.NativeMemory.LONG;
 import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.column.ColumnTile;
+import io.trimfan.model.Link;
 
 /** The scalar loops over the rows of a linear model. Like the vector loops, C2 compiles each of them only once. */
 final class ScalarKernels {
@@ -14,6 +15,12 @@ final class ScalarKernels {
     static void fillFloats(long address, int count, float value) {
         for (int index = 0; index < count; index++) {
             ALL.set(FLOAT, address + (long) index * Float.BYTES, value);
+        }
+    }
+
+    static void applyLink(Link link, long sums, float[] scores, int firstRow, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            scores[firstRow + row] = link.apply(ALL.get(FLOAT, sums + (long) row * Float.BYTES));
         }
     }
 

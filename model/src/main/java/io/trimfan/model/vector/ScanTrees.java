@@ -39,6 +39,7 @@ final class ScanTrees {
     final NodeTable nodes;
     final InputColumn[] inputs;
     final List<DoublePredicate> predicates = new ArrayList<>();
+    final int maxLeafCount;
     final int treesPerGroup;
     final int maxGroupLeafCount;
 
@@ -46,17 +47,24 @@ final class ScanTrees {
     final int[] featureIndexes;
     final int[] elementIndexes;
 
+    private boolean hasCandidatePredicates;
+
     ScanTrees(TreeEnsemble ensemble) {
         inputs = InputColumn.compileInputs(ensemble);
         featureIndexes =
                 Arrays.stream(inputs).mapToInt(InputColumn::featureIndex).toArray();
         elementIndexes =
                 Arrays.stream(inputs).mapToInt(InputColumn::elementIndex).toArray();
-        int maxLeafCount =
+        maxLeafCount =
                 ensemble.trees().stream().mapToInt(TreeNode::countLeaves).max().orElse(1);
         treesPerGroup = Math.clamp(TARGET_GROUP_LEAF_COUNT / maxLeafCount, 1, LIST_COUNT - SPLIT_LIST_COUNT);
         maxGroupLeafCount = treesPerGroup * maxLeafCount;
         nodes = new NodeTable(ensemble.trees(), this::encodeNode);
+    }
+
+    /** Whether a split on a candidate or pair feature has {@link #USES_PREDICATE}. */
+    boolean hasCandidatePredicates() {
+        return hasCandidatePredicates;
     }
 
     static int getList(int tag) {
@@ -97,6 +105,7 @@ final class ScanTrees {
             tag |= split.missingGoesLeft() == comparison.matchGoesLeft() ? 1 << NULL_MATCHES_SHIFT : 0;
             return new NodeTable.Entry(comparison.bound(), tag, comparison.matchGoesLeft());
         }
+        hasCandidatePredicates |= input.perCandidate();
         predicates.add(CategoryPredicate.compilePredicate(split));
         tag |= USES_PREDICATE | (split.missingGoesLeft() ? 1 << NULL_MATCHES_SHIFT : 0);
         return new NodeTable.Entry(predicates.size() - 1, tag, true);

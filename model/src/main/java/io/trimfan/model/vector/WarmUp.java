@@ -1,7 +1,7 @@
 package io.trimfan.model.vector;
 
 import com.sun.management.ThreadMXBean;
-import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.model.tree.Precision;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -20,7 +20,9 @@ enum WarmUp {
     FLOAT32_SCAN,
     FLOAT64_SCAN,
     INDEX,
-    TRAVERSAL;
+    TRAVERSAL,
+    WORD_LINEAR,
+    WORD_TREES;
 
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -47,8 +49,9 @@ enum WarmUp {
     }
 
     private boolean scoreUntilCompiled() {
-        BatchScorer scorer = compileModel().createScorer();
-        ColumnBatch[] batches = WarmUpData.createBatches();
+        WarmUpData data = new WarmUpData(this == WORD_LINEAR || this == WORD_TREES);
+        BatchScorer scorer = compileModel(data).createScorer();
+        TiledBatch[] batches = data.createBatches();
         float[] scores = new float[WarmUpData.MAX_ROW_COUNT];
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         int allocationFreeRounds = 0;
@@ -58,7 +61,7 @@ enum WarmUp {
                 return false;
             }
             long allocatedBytes = getAllocatedBytes();
-            for (ColumnBatch batch : batches) {
+            for (TiledBatch batch : batches) {
                 scorer.scoreBatch(batch, scores);
             }
             allocationFreeRounds = getAllocatedBytes() == allocatedBytes ? allocationFreeRounds + 1 : 0;
@@ -67,16 +70,14 @@ enum WarmUp {
         return true;
     }
 
-    private CompiledModel compileModel() {
+    private CompiledModel compileModel(WarmUpData data) {
         return switch (this) {
-            case LINEAR -> CompiledModel.compile(WarmUpData.createLinearModel());
-            case FLOAT32_SCAN ->
-                CompiledModel.compile(WarmUpData.createEnsemble(Precision.FLOAT32), TreeAlgorithm.SCAN);
-            case FLOAT64_SCAN ->
-                CompiledModel.compile(WarmUpData.createEnsemble(Precision.FLOAT64), TreeAlgorithm.SCAN);
-            case INDEX -> CompiledModel.compile(WarmUpData.createEnsemble(Precision.FLOAT32), TreeAlgorithm.INDEX);
-            case TRAVERSAL ->
-                CompiledModel.compile(WarmUpData.createEnsemble(Precision.FLOAT32), TreeAlgorithm.TRAVERSAL);
+            case LINEAR, WORD_LINEAR -> CompiledModel.compile(data.createLinearModel());
+            case FLOAT32_SCAN, WORD_TREES ->
+                CompiledModel.compile(data.createEnsemble(Precision.FLOAT32), TreeAlgorithm.SCAN);
+            case FLOAT64_SCAN -> CompiledModel.compile(data.createEnsemble(Precision.FLOAT64), TreeAlgorithm.SCAN);
+            case INDEX -> CompiledModel.compile(data.createEnsemble(Precision.FLOAT32), TreeAlgorithm.INDEX);
+            case TRAVERSAL -> CompiledModel.compile(data.createEnsemble(Precision.FLOAT32), TreeAlgorithm.TRAVERSAL);
         };
     }
 }

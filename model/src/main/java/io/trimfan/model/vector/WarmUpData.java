@@ -7,6 +7,8 @@ import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
 import io.trimfan.core.column.PresenceCount;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.column.TiledBatch;
+import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Small models and batches that run every loop of every kernel zero, one and several times. C2 omits a path that it has
@@ -29,55 +32,67 @@ import java.util.stream.IntStream;
 final class WarmUpData {
     static final int MAX_ROW_COUNT = Species.MAX_BIT_SIZE + 1;
 
-    private static final Signature SIGNATURE = createSignature();
+    private final boolean usesWords;
+    private final Signature signature;
 
-    private WarmUpData() {}
+    /** With {@code usesWords}, the batches are word batches, and have only the features that those support. */
+    WarmUpData(boolean usesWords) {
+        this.usesWords = usesWords;
+        signature = Signature.of(createFeatures().stream()
+                .filter(feature -> !usesWords || WordLayout.supportsFeature(feature))
+                .toList());
+    }
 
-    static LinearModel createLinearModel() {
-        List<LinearModel.Term> terms = SIGNATURE.getFeatures().stream()
+    LinearModel createLinearModel() {
+        List<LinearModel.Term> terms = signature.getFeatures().stream()
                 .map(feature -> ImmutableDoubleArray.copyOf(Collections.nCopies(feature.getElementCount(), 0.5)))
                 .map(weights -> new LinearModel.Term(weights, 1))
                 .toList();
-        return new LinearModel(SIGNATURE, 0, terms, Link.IDENTITY);
+        return new LinearModel(signature, 0, terms, Link.IDENTITY);
     }
 
     /** Returns a single leaf, a tree that tests every input, and small trees that call the per-tree kernels more often. */
-    static TreeEnsemble createEnsemble(Precision precision) {
-        List<TreeInput> inputs = IntStream.range(0, SIGNATURE.getFeatures().size())
+    TreeEnsemble createEnsemble(Precision precision) {
+        List<TreeInput> inputs = IntStream.range(0, signature.getFeatures().size())
                 .filter(featureIndex ->
-                        !SIGNATURE.getFeatures().get(featureIndex).list())
+                        !signature.getFeatures().get(featureIndex).list())
                 .mapToObj(featureIndex -> new TreeInput(featureIndex, 0, InputEncoding.Numeric.IDENTITY))
                 .toList();
         List<TreeNode> trees = new ArrayList<>(List.of(createTree(0, 0), createTree(inputs.size() / 2, inputs.size())));
         for (int inputIndex = 0; inputIndex + 3 <= inputs.size(); inputIndex += 7) {
             trees.add(createTree(inputIndex, inputIndex + 3));
         }
-        return new TreeEnsemble(SIGNATURE, precision, inputs, 0, trees, Link.IDENTITY);
+        return new TreeEnsemble(signature, precision, inputs, 0, trees, Link.IDENTITY);
     }
 
-    static ColumnBatch[] createBatches() {
-        return new ColumnBatch[] {
-            createZeroBatch(), createBatch(1, 0), createBatch(2, 1), createBatch(8, 0.5), createBatch(70, 0.05)
-        };
+    TiledBatch[] createBatches() {
+        return Stream.of(
+                        createZeroBatch(),
+                        createBatch(1, 0),
+                        createBatch(2, 1),
+                        createBatch(8, 0.5),
+                        createBatch(70, 0.05))
+                .map(batch -> usesWords ? new WidenedBatch(batch) : batch)
+                .toArray(TiledBatch[]::new);
     }
 
     /** Returns a large batch of nulls and zeros. Generating random values for it would take longer than the warm-up. */
-    private static ColumnBatch createZeroBatch() {
+    private ColumnBatch createZeroBatch() {
         long valueSize = 0;
-        for (Feature feature : SIGNATURE.getFeatures()) {
+        for (Feature feature : signature.getFeatures()) {
             long valueCount = feature.scope().isPerCandidate() ? MAX_ROW_COUNT : 1;
             valueSize += feature.nullable() ? 0 : valueCount * feature.getValueSize();
         }
         long size =
-                Math.ceilDiv(PresenceCount.of(SIGNATURE.getFeatures()).countBits(MAX_ROW_COUNT), Byte.SIZE) + valueSize;
-        ColumnBatch batch = new ColumnBatch(SIGNATURE, SIGNATURE);
+                Math.ceilDiv(PresenceCount.of(signature.getFeatures()).countBits(MAX_ROW_COUNT), Byte.SIZE) + valueSize;
+        ColumnBatch batch = new ColumnBatch(signature, signature);
         batch.wrap(NativeMemory.allocateAligned(size), MAX_ROW_COUNT);
         return batch;
     }
 
-    private static ColumnBatch createBatch(int rowCount, double nullFraction) {
+    private ColumnBatch createBatch(int rowCount, double nullFraction) {
         return PayloadBuilder.buildBatch(
-                SIGNATURE, new RandomValues(rowCount, nullFraction).generateRows(SIGNATURE, rowCount));
+                signature, new RandomValues(rowCount, nullFraction).generateRows(signature, rowCount));
     }
 
     private static TreeNode createTree(int firstInput, int endInput) {
@@ -92,7 +107,7 @@ final class WarmUpData {
                         createTree(middle + 1, endInput));
     }
 
-    private static Signature createSignature() {
+    private static List<Feature> createFeatures() {
         List<Feature> features = new ArrayList<>();
         for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
             for (boolean nullable : List.of(false, true)) {
@@ -112,6 +127,6 @@ final class WarmUpData {
                     .asList()
                     .asNullable());
         }
-        return Signature.of(features);
+        return features;
     }
 }

@@ -11,6 +11,8 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.PayloadBuilder;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.column.TiledBatch;
+import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
@@ -40,6 +42,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Assume;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -58,6 +61,13 @@ class CompiledModelTest implements FeatureProviders {
     private record Input(List<Map<String, FeatureValue>> rows, ColumnBatch batch) {
         static Input of(Signature signature, List<Map<String, FeatureValue>> rows) {
             return new Input(rows, PayloadBuilder.buildBatch(signature, rows));
+        }
+
+        /** Returns the batch, and its form for the word scorers if it has one. */
+        List<TiledBatch> listForms() {
+            return WordLayout.supportsSignature(batch.getSignature())
+                    ? List.of(batch, new WidenedBatch(batch))
+                    : List.of(batch);
         }
     }
 
@@ -93,6 +103,37 @@ class CompiledModelTest implements FeatureProviders {
             assertThat(measureAllocation(CompiledModel.compile(ensemble, algorithm), input.batch()))
                     .as("bytes allocated by %s", algorithm)
                     .isZero();
+        }
+    }
+
+    @Property(tries = 100, seed = "9")
+    void wordScorersEqualReferenceWithoutAllocation(
+            @ForAll("numericCatalogs") Catalog catalog,
+            @ForAll("rowCounts") int extraRowCount,
+            @ForAll("mixes") RandomRequest.Mix mix,
+            @ForAll long seed) {
+        List<Feature> features = catalog.getFeatures().stream()
+                .filter(WordLayout::supportsFeature)
+                .toList();
+        Assume.that(!features.isEmpty());
+        Signature signature = FeatureArbitraries.selectSignature(Catalog.of(features), 12.0 / features.size(), seed);
+        RandomValues values = new RandomValues(seed, mix.nullFraction());
+        List<Input> inputs = IntStream.of(80 + extraRowCount, 128, extraRowCount)
+                .mapToObj(rowCount -> Input.of(signature, values.generateRows(signature, rowCount)))
+                .toList();
+        RandomModels models = new RandomModels(signature, inputs.getFirst().rows(), seed);
+        models.useOnlyFloat32NumericSplits();
+
+        for (Model model : List.of(models.generateLinearModel(), models.generateEnsemble(false))) {
+            WidenedBatch batch = new WidenedBatch(inputs.getFirst().batch());
+            CompiledModel compiled = model instanceof TreeEnsemble ensemble
+                    ? CompiledModel.compile(ensemble, TreeAlgorithm.SCAN)
+                    : CompiledModel.compile(model);
+            assertEqualsReference(model, compiled, inputs);
+            assertThat(measureAllocation(compiled, batch)).isZero();
+            assertThat(batch.getTile().getRowCount())
+                    .as("rows in the last block of words")
+                    .isPositive();
         }
     }
 
@@ -339,7 +380,7 @@ class CompiledModelTest implements FeatureProviders {
     }
 
     /** Returns the fewest bytes that a call allocates. The first call may grow scratch memory and link classes. */
-    private static long measureAllocation(CompiledModel compiled, ColumnBatch batch) {
+    private static long measureAllocation(CompiledModel compiled, TiledBatch batch) {
         BatchScorer scorer = compiled.createScorer();
         float[] scores = new float[batch.getRowCount()];
         long minBytes = Long.MAX_VALUE;
@@ -379,6 +420,9 @@ class CompiledModelTest implements FeatureProviders {
         for (TreeAlgorithm algorithm : TreeAlgorithm.values()) {
             assertEqualsReference(ensemble, CompiledModel.compile(ensemble, algorithm), inputs);
         }
+        models.useOnlyFloat32NumericSplits();
+        TreeEnsemble numeric = models.generateEnsemble(false);
+        assertEqualsReference(numeric, CompiledModel.compile(numeric, TreeAlgorithm.SCAN), inputs);
     }
 
     /** Scores all inputs with one scorer, so that state left by a batch would corrupt the next. Compares bits. */
@@ -386,16 +430,18 @@ class CompiledModelTest implements FeatureProviders {
         BatchScorer scorer = compiled.createScorer();
         for (Input input : inputs) {
             // The extra element must stay unchanged.
-            float[] actual = new float[input.rows().size() + 1];
-            Arrays.fill(actual, Float.MIN_VALUE);
-            float[] expected = actual.clone();
+            float[] expected = new float[input.rows().size() + 1];
+            Arrays.fill(expected, Float.MIN_VALUE);
             for (int row = 0; row < input.rows().size(); row++) {
                 expected[row] = ReferenceScorer.scoreRow(model, input.rows().get(row));
             }
 
-            scorer.scoreBatch(input.batch(), actual);
-
-            assertArrayEquals(expected, actual);
+            for (TiledBatch batch : input.listForms()) {
+                float[] actual = new float[expected.length];
+                Arrays.fill(actual, Float.MIN_VALUE);
+                scorer.scoreBatch(batch, actual);
+                assertArrayEquals(expected, actual);
+            }
         }
     }
 }

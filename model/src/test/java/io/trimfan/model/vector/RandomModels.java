@@ -33,7 +33,8 @@ final class RandomModels {
     private final List<Map<String, FeatureValue>> sampleRows;
     private final SplittableRandom random;
     private final List<TreeInput> inputs = new ArrayList<>();
-    private final Precision precision;
+    private Precision precision;
+    private boolean hasCategoricalSplits = true;
 
     RandomModels(Signature signature, List<Map<String, FeatureValue>> sampleRows, long seed) {
         this.signature = signature;
@@ -67,6 +68,14 @@ final class RandomModels {
 
     void removeCategoryCodeInputs() {
         inputs.removeIf(input -> input.encoding().equals(CATEGORY_CODES));
+    }
+
+    /** Restricts ensembles to those that {@link WordTreeScorer} supports. */
+    void useOnlyFloat32NumericSplits() {
+        precision = Precision.FLOAT32;
+        hasCategoricalSplits = false;
+        inputs.removeIf(input -> input.encoding() != InputEncoding.Numeric.IDENTITY
+                && input.encoding() != InputEncoding.Numeric.FLUSH_TO_ZERO);
     }
 
     LinearModel generateLinearModel() {
@@ -129,7 +138,7 @@ final class RandomModels {
 
     private TreeNode generateSplit(TreeNode left, TreeNode right) {
         int inputIndex = random.nextInt(inputs.size());
-        if (random.nextInt(8) > 0) {
+        if (random.nextInt(8) > 0 || !hasCategoricalSplits) {
             return new TreeNode.NumericSplit(
                     inputIndex, generateThreshold(inputIndex), random.nextBoolean(), left, right);
         }

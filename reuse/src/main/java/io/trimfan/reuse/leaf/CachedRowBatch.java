@@ -7,15 +7,17 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.ColumnTile;
-import io.trimfan.core.column.TiledBatch;
+import io.trimfan.core.column.WordBatch;
+import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.Scope;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /**
  * A reuse frame as a scorer reads it. Each tile's candidate columns are built from converted rows when the scorer asks, in
  * the same scratch memory. See journal/fused-scoring.md. Reusable for one signature; not thread-safe.
  */
-final class CachedRowBatch implements TiledBatch {
+final class CachedRowBatch implements WordBatch {
     /** The columns of this many rows stay in the CPU's L1 or L2 cache until they are scored. */
     private static final int PREFERRED_TILE_ROW_COUNT = 256;
 
@@ -29,6 +31,13 @@ final class CachedRowBatch implements TiledBatch {
     private final TileScratch scratch;
     private final int maxRowCapacity;
     private final long scratchSize;
+    private final WordLayout wordLayout;
+
+    /** The indexes of the pair features that have word columns. */
+    private final int[] pairFeatures;
+
+    /** The offset of a block of word columns in the scratch memory, after a tile of as many rows. */
+    private final long blockOffset;
 
     // What the parts' memory was last assigned for.
     private long scratchAddress;
@@ -52,7 +61,15 @@ final class CachedRowBatch implements TiledBatch {
             capacity /= 2;
         }
         maxRowCapacity = capacity;
-        scratchSize = assignMemory(0, capacity);
+        wordLayout = new WordLayout(signature, layout.fixedPart().getWordColumnCount());
+        pairFeatures = sharedSignature.getFeatures().stream()
+                .filter(WordLayout::needsColumns)
+                .mapToInt(feature -> signature.indexOf(feature.name()))
+                .toArray();
+        Arrays.stream(parts).forEach(part -> part.assignColumns(wordLayout));
+        Arrays.stream(pairFeatures).forEach(wordLayout::addColumns);
+        blockOffset = assignMemory(0, WordLayout.ROW_COUNT);
+        scratchSize = Math.max(assignMemory(0, capacity), blockOffset + wordLayout.getBlockSize());
     }
 
     RowLayout getLayout() {
@@ -87,10 +104,7 @@ final class CachedRowBatch implements TiledBatch {
     @Override
     public ColumnTile loadTile(int firstRow, int maxRowCount) {
         int capacity = Math.min(maxRowCount, maxRowCapacity);
-        long address = scratch.reserveMemory(scratchSize);
-        if (address != scratchAddress || capacity != rowCapacity) {
-            assignMemory(address, capacity);
-        }
+        prepareMemory(capacity);
         int rowCount = sharedColumns.loadTile(firstRow, capacity).getRowCount();
         for (RowPart part : parts) {
             part.startTile();
@@ -102,6 +116,38 @@ final class CachedRowBatch implements TiledBatch {
             part.finishTile(rowCount);
         }
         return tile;
+    }
+
+    @Override
+    public WordLayout getWordLayout() {
+        return wordLayout;
+    }
+
+    @Override
+    public long loadWords(int firstRow, boolean ordered) {
+        prepareMemory(WordLayout.ROW_COUNT);
+        long block = scratchAddress + blockOffset;
+        int rowCount = sharedColumns.loadTile(firstRow, WordLayout.ROW_COUNT).getRowCount();
+        scratch.prefetcher.prefetchRows(rows, firstRow, rowCount, scratch.cursors);
+        for (RowPart part : parts) {
+            part.loadWords(scratch.cursors, rowCount, block, ordered);
+        }
+        for (int featureIndex : pairFeatures) {
+            wordLayout.copyColumns(tile, featureIndex, block, ordered);
+        }
+        return block;
+    }
+
+    @Override
+    public ColumnTile getTile() {
+        return tile;
+    }
+
+    private void prepareMemory(int capacity) {
+        long address = scratch.reserveMemory(scratchSize);
+        if (address != scratchAddress || capacity != rowCapacity) {
+            assignMemory(address, capacity);
+        }
     }
 
     /** All parts read a block while its rows are in the L1 cache, and their pages in the TLB. */

@@ -34,26 +34,32 @@ final class ElementTransposer {
         Arrays.fill(rows, rowCount, BLOCK_ROW_COUNT, rows[0]);
         int endWord = matrices[matrices.length - 1].endWord;
         for (int word = matrices[0].firstWord & -LANE_COUNT; word < endWord; word += LANE_COUNT) {
-            long wordColumns = transposeBlock(rows, word * Integer.BYTES);
+            long wordColumns = blocks.address() + BLOCK_SIZE;
+            transposeBlock(rows, word * Integer.BYTES, wordColumns);
             for (ElementMatrix matrix : matrices) {
                 writeColumns(wordColumns, word, matrix, firstRow);
             }
         }
     }
 
-    /** Returns the address of the word columns of the vectors at {@code offset}. */
-    private long transposeBlock(long[] rows, int offset) {
-        long firstBlock = blocks.address();
-        long secondBlock = firstBlock + BLOCK_SIZE;
-        TranspositionKernels.unzipFourWays(rows, offset, firstBlock);
-        switch (LANE_COUNT) {
-            case 16 -> TranspositionKernels.unzipFourWays(blockVectors, 0, secondBlock);
-            case 8 -> TranspositionKernels.unzipTwoWays(firstBlock, secondBlock);
-            default -> {
-                return firstBlock;
-            }
+    /** Writes the word columns of the vectors that hold each row's first {@code size} bytes. Overwrites {@code rows} likewise. */
+    void transposeWords(long[] rows, int rowCount, int size, long target) {
+        Arrays.fill(rows, rowCount, BLOCK_ROW_COUNT, rows[0]);
+        for (int offset = 0; offset < size; offset += VECTOR_SIZE) {
+            transposeBlock(rows, offset, target + (long) offset * BLOCK_ROW_COUNT);
         }
-        return secondBlock;
+    }
+
+    /** Writes the word columns of the vectors at {@code offset}. */
+    private void transposeBlock(long[] rows, int offset, long target) {
+        switch (LANE_COUNT) {
+            case 16 -> {
+                TranspositionKernels.unzipFourWays(rows, offset, blocks.address());
+                TranspositionKernels.unzipFourWays(blockVectors, 0, target);
+            }
+            case 8 -> TranspositionKernels.transposeEightWords(rows, offset, target);
+            default -> TranspositionKernels.unzipFourWays(rows, offset, target);
+        }
     }
 
     private static void writeColumns(long wordColumns, int blockWord, ElementMatrix matrix, int firstRow) {

@@ -2,6 +2,7 @@ package io.trimfan.reuse.leaf;
 
 import io.trimfan.core.Bytes;
 import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
 import java.util.ArrayList;
@@ -90,6 +91,32 @@ final class FixedPart implements RowPart {
         if (matrices.length > 0) {
             transposer.transposeRows(cursors, rowCount, matrices, firstRow);
         }
+        advanceCursors(cursors, rowCount);
+    }
+
+    @Override
+    public void assignColumns(WordLayout wordLayout) {
+        for (Member member : members) {
+            wordLayout.setPackedOffset(
+                    member.featureIndex,
+                    member.matrix.firstWord * Integer.BYTES + member.firstElement * member.matrix.width);
+        }
+    }
+
+    /** Returns the number of columns that {@link #loadWords} writes, which include the header's. */
+    int getWordColumnCount() {
+        return RowMemory.alignSize(size) / Integer.BYTES;
+    }
+
+    @Override
+    public void loadWords(long[] cursors, int rowCount, long block, boolean ordered) {
+        if (matrices.length > 0) {
+            transposer.transposeWords(cursors, rowCount, size, block);
+        }
+        advanceCursors(cursors, rowCount);
+    }
+
+    private void advanceCursors(long[] cursors, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
             cursors[row] += size;
         }

@@ -1,5 +1,7 @@
 package io.trimfan.reuse.leaf;
 
+import io.trimfan.core.column.WordLayout;
+
 /** One contiguous part of a cached row, and the columns of a tile that it becomes. Not thread-safe. */
 sealed interface RowPart permits FixedPart, GroupPart {
     /**
@@ -17,4 +19,14 @@ sealed interface RowPart permits FixedPart, GroupPart {
     void loadBlock(long[] cursors, int firstRow, int rowCount);
 
     void finishTile(int rowCount);
+
+    /** Adds this part's features to {@code wordLayout}, unless they stay in the tile. */
+    default void assignColumns(WordLayout wordLayout) {}
+
+    /** Equals {@link #loadBlock} for {@link io.trimfan.core.column.WordBatch#loadWords}, whose block is at {@code block}. */
+    default void loadWords(long[] cursors, int rowCount, long block, boolean ordered) {
+        startTile();
+        loadBlock(cursors, 0, rowCount);
+        finishTile(rowCount);
+    }
 }

@@ -10,6 +10,7 @@ import io.trimfan.core.Bytes;
 import io.trimfan.core.Prefetch;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.feature.Feature;
+import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.row.GroupLayout;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +42,9 @@ final class SparsePart implements GroupPart {
 
     /** The cache lines of an average column in the previous tile, and one more, into which vector loads reach. */
     private int expectedLineCount;
+
+    /** The offset in a block of the first feature's word column. The other features follow it. */
+    private long wordColumnOffset;
 
     SparsePart(GroupLayout layout, GroupLayout.SparseSection section, ColumnTile tile) {
         this.section = section;
@@ -121,6 +125,39 @@ final class SparsePart implements GroupPart {
     public void loadBlock(long[] rowCursors, int firstRow, int rowCount) {
         scatterValues(rowCursors, rowCount);
         flushPresence(presenceAddress + firstRow / Byte.SIZE);
+    }
+
+    @Override
+    public void assignColumns(WordLayout wordLayout) {
+        wordColumnOffset = wordLayout.getBlockSize();
+        for (int featureIndex : featureIndexes) {
+            wordLayout.addColumns(featureIndex);
+        }
+    }
+
+    @Override
+    public void loadWords(long[] rowCursors, int rowCount, long block, boolean ordered) {
+        WordLayout.fillWithNulls(block + wordColumnOffset, featureIndexes.length);
+        scatterWords(
+                rowCursors, rowCount, block + wordColumnOffset, ordered ? WordLayout.getOrderMask(section.width()) : 0);
+    }
+
+    private void scatterWords(long[] rowCursors, int rowCount, long columns, int orderMask) {
+        int paddingBitCount = WordLayout.getPaddingBitCount(section.width());
+        long entrySize = (long) Short.BYTES + section.width();
+        for (int row = 0; row < rowCount; row++) {
+            long firstWord = boundAddress(columns + (long) row * Integer.BYTES);
+            long address = rowCursors[row] + Integer.BYTES;
+            long end = address + ALL.get(INT, boundAddress(rowCursors[row])) * entrySize;
+            rowCursors[row] = end;
+            for (; address != end; address += entrySize) {
+                long entry = boundAddress(address);
+                ALL.set(
+                        INT,
+                        firstWord + Short.toUnsignedLong(ALL.get(SHORT, entry)) * WordLayout.COLUMN_SIZE,
+                        WordLayout.encodeWord(ALL.get(INT, entry + Short.BYTES), paddingBitCount, orderMask));
+            }
+        }
     }
 
     private void resetCursors() {

@@ -5,6 +5,7 @@ import static io.trimfan.core.NativeMemory.boundAddress;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
@@ -37,6 +38,15 @@ final class TranspositionKernels {
             LANES.lanewise(VectorOperators.LSHR, 1).add(LANES.and(1).mul(LANE_COUNT));
     private static final IntVector HIGH_PAIRS = LOW_PAIRS.add(LANE_COUNT / 2);
 
+    // Lane i of a rotation by n selects lane i + n, which selectFrom wraps.
+    private static final IntVector ROTATION_1 = LANES.add(1);
+    private static final IntVector ROTATION_2 = LANES.add(2);
+    private static final IntVector ROTATION_3 = LANES.add(3);
+    private static final IntVector ROTATION_4 = LANES.add(4);
+    private static final IntVector ROTATION_5 = LANES.add(5);
+    private static final IntVector ROTATION_6 = LANES.add(6);
+    private static final IntVector ROTATION_7 = LANES.add(7);
+
     private TranspositionKernels() {}
 
     /** Reads a vector at {@code offset} in each row, and moves each word whose index is j modulo 4 to quarter j of the target. */
@@ -61,13 +71,69 @@ final class TranspositionKernels {
         }
     }
 
-    /** Moves the even words of a block to the first half of the target, and the odd words to the second. */
-    static void unzipTwoWays(long source, long target) {
-        for (long offset = 0; offset != BLOCK_SIZE / 2; offset += VECTOR_SIZE) {
-            IntVector first = IntVector.fromMemorySegment(INTS, ALL, source + 2 * offset, LITTLE_ENDIAN);
-            IntVector second = IntVector.fromMemorySegment(INTS, ALL, source + 2 * offset + VECTOR_SIZE, LITTLE_ENDIAN);
-            EVEN_LANES.selectFrom(first, second).intoMemorySegment(ALL, target + offset, LITTLE_ENDIAN);
-            ODD_LANES.selectFrom(first, second).intoMemorySegment(ALL, target + BLOCK_SIZE / 2 + offset, LITTLE_ENDIAN);
+    /**
+     * Writes the word columns of the 8-lane vectors at {@code offset} in each row. AVX2 has no permute of two vectors. So this
+     * rotates row i by i lanes, collects each diagonal with blends, and rotates it back: 14 permutes, where unzipping takes 48.
+     */
+    static void transposeEightWords(long[] rows, int offset, long target) {
+        VectorMask<Integer> hasBit0 = LANES.and(1).eq(1);
+        VectorMask<Integer> hasBit1 = LANES.and(2).eq(2);
+        VectorMask<Integer> hasBit2 = LANES.and(4).eq(4);
+        for (int row = 0; row != BLOCK_ROW_COUNT; row += 8) {
+            IntVector a0 = IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row] + offset), LITTLE_ENDIAN);
+            IntVector a1 = ROTATION_7.selectFrom(
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row + 1] + offset), LITTLE_ENDIAN));
+            IntVector a2 = ROTATION_6.selectFrom(
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row + 2] + offset), LITTLE_ENDIAN));
+            IntVector a3 = ROTATION_5.selectFrom(
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row + 3] + offset), LITTLE_ENDIAN));
+            IntVector a4 = ROTATION_4.selectFrom(
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row + 4] + offset), LITTLE_ENDIAN));
+            IntVector a5 = ROTATION_3.selectFrom(
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row + 5] + offset), LITTLE_ENDIAN));
+            IntVector a6 = ROTATION_2.selectFrom(
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row + 6] + offset), LITTLE_ENDIAN));
+            IntVector a7 = ROTATION_1.selectFrom(
+                    IntVector.fromMemorySegment(INTS, ALL, boundAddress(rows[row + 7] + offset), LITTLE_ENDIAN));
+            IntVector b0 = a0.blend(a1, hasBit0);
+            IntVector b1 = a1.blend(a2, hasBit0);
+            IntVector b2 = a2.blend(a3, hasBit0);
+            IntVector b3 = a3.blend(a4, hasBit0);
+            IntVector b4 = a4.blend(a5, hasBit0);
+            IntVector b5 = a5.blend(a6, hasBit0);
+            IntVector b6 = a6.blend(a7, hasBit0);
+            IntVector b7 = a7.blend(a0, hasBit0);
+            IntVector c0 = b0.blend(b2, hasBit1);
+            IntVector c1 = b1.blend(b3, hasBit1);
+            IntVector c2 = b2.blend(b4, hasBit1);
+            IntVector c3 = b3.blend(b5, hasBit1);
+            IntVector c4 = b4.blend(b6, hasBit1);
+            IntVector c5 = b5.blend(b7, hasBit1);
+            IntVector c6 = b6.blend(b0, hasBit1);
+            IntVector c7 = b7.blend(b1, hasBit1);
+            long address = boundAddress(target + (long) row * Integer.BYTES);
+            c0.blend(c4, hasBit2).intoMemorySegment(ALL, address, LITTLE_ENDIAN);
+            ROTATION_1
+                    .selectFrom(c7.blend(c3, hasBit2))
+                    .intoMemorySegment(ALL, address + WORD_COLUMN_SIZE, LITTLE_ENDIAN);
+            ROTATION_2
+                    .selectFrom(c6.blend(c2, hasBit2))
+                    .intoMemorySegment(ALL, address + 2L * WORD_COLUMN_SIZE, LITTLE_ENDIAN);
+            ROTATION_3
+                    .selectFrom(c5.blend(c1, hasBit2))
+                    .intoMemorySegment(ALL, address + 3L * WORD_COLUMN_SIZE, LITTLE_ENDIAN);
+            ROTATION_4
+                    .selectFrom(c4.blend(c0, hasBit2))
+                    .intoMemorySegment(ALL, address + 4L * WORD_COLUMN_SIZE, LITTLE_ENDIAN);
+            ROTATION_5
+                    .selectFrom(c3.blend(c7, hasBit2))
+                    .intoMemorySegment(ALL, address + 5L * WORD_COLUMN_SIZE, LITTLE_ENDIAN);
+            ROTATION_6
+                    .selectFrom(c2.blend(c6, hasBit2))
+                    .intoMemorySegment(ALL, address + 6L * WORD_COLUMN_SIZE, LITTLE_ENDIAN);
+            ROTATION_7
+                    .selectFrom(c1.blend(c5, hasBit2))
+                    .intoMemorySegment(ALL, address + 7L * WORD_COLUMN_SIZE, LITTLE_ENDIAN);
         }
     }
 

@@ -6,6 +6,8 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.column.TiledBatch;
+import io.trimfan.core.column.WordBatch;
+import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
@@ -124,8 +126,11 @@ public final class ReuseWarmUp {
         }
     }
 
-    /** Stands in for a scorer. */
+    /** Stands in for a scorer. It reads no value, so it may load words although the signature has unsupported features. */
     private static float[] loadTiles(TiledBatch batch) {
+        for (int row = 0; row < batch.getRowCount(); row += WordLayout.ROW_COUNT) {
+            var _ = ((WordBatch) batch).loadWords(row, batch.getRowCount() % 2 == 0);
+        }
         int maxRowCount = batch.getRowCount() % 2 == 0 ? batch.getPreferredTileRowCount() : ColumnTile.MAX_ROW_COUNT;
         for (int row = 0; row < batch.getRowCount(); ) {
             row += batch.loadTile(row, maxRowCount).getRowCount();

@@ -1,0 +1,71 @@
+package io.trimfan.model.vector;
+
+import io.trimfan.core.NativeMemory;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.column.TiledBatch;
+import io.trimfan.core.column.WordBatch;
+import io.trimfan.core.column.WordLayout;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Copies a batch's tiles to word columns, so that a warm-up or a test can run the word kernels without a row cache. */
+final class WidenedBatch implements WordBatch {
+    private final TiledBatch source;
+    private final WordLayout layout;
+    private final int[] featureIndexes;
+    private final MemorySegment block;
+    private ColumnTile tile;
+
+    WidenedBatch(TiledBatch source) {
+        this.source = source;
+        Signature signature = source.getSignature();
+        tile = new ColumnTile(signature);
+        layout = new WordLayout(signature, 1);
+        featureIndexes = IntStream.range(0, signature.getFeatures().size())
+                .filter(index -> WordLayout.needsColumns(signature.getFeatures().get(index)))
+                .toArray();
+        Arrays.stream(featureIndexes).forEach(layout::addColumns);
+        block = NativeMemory.allocateAligned(layout.getBlockSize());
+    }
+
+    @Override
+    public Signature getSignature() {
+        return source.getSignature();
+    }
+
+    @Override
+    public int getRowCount() {
+        return source.getRowCount();
+    }
+
+    @Override
+    public int getPreferredTileRowCount() {
+        return source.getPreferredTileRowCount();
+    }
+
+    @Override
+    public ColumnTile loadTile(int firstRow, int maxRowCount) {
+        return source.loadTile(firstRow, maxRowCount);
+    }
+
+    @Override
+    public WordLayout getWordLayout() {
+        return layout;
+    }
+
+    @Override
+    public long loadWords(int firstRow, boolean ordered) {
+        tile = source.loadTile(firstRow, WordLayout.ROW_COUNT);
+        for (int featureIndex : featureIndexes) {
+            layout.copyColumns(tile, featureIndex, block.address(), ordered);
+        }
+        return block.address();
+    }
+
+    @Override
+    public ColumnTile getTile() {
+        return tile;
+    }
+}

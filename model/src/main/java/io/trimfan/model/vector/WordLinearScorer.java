@@ -1,0 +1,68 @@
+package io.trimfan.model.vector;
+
+import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.column.WordBatch;
+import io.trimfan.core.column.WordLayout;
+import io.trimfan.core.feature.ValueType;
+import io.trimfan.model.Link;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Equals {@link LinearScorer} for a {@link WordBatch}. */
+final class WordLinearScorer extends WordScorer {
+    private final LinearColumns columns;
+    private final float bias;
+    private final int[] locations;
+
+    /** The end of each run of columns that are equal in type and nullability. */
+    private final int[] runEnds;
+
+    WordLinearScorer(LinearColumns columns, float bias, Link link) {
+        super(link, false);
+        this.columns = columns;
+        this.bias = bias;
+        locations = new int[columns.weights.length];
+        runEnds = IntStream.rangeClosed(1, locations.length)
+                .filter(end -> end == columns.weights.length
+                        || columns.types[end] != columns.types[end - 1]
+                        || columns.terms[end].nullable != columns.terms[end - 1].nullable)
+                .toArray();
+    }
+
+    @Override
+    void locateInputs(WordLayout layout) {
+        Arrays.setAll(
+                locations,
+                column -> layout.locateElement(columns.featureIndexes[column], columns.elementIndexes[column]));
+    }
+
+    @Override
+    float startBatch(ColumnTile tile) {
+        return columns.sumRequestTerms(tile, bias);
+    }
+
+    @Override
+    void addBlock(long block, ColumnTile tile, long sums) {
+        int from = 0;
+        for (int to : runEnds) {
+            addRun(block, tile, from, to, sums);
+            from = to;
+        }
+    }
+
+    private void addRun(long block, ColumnTile tile, int from, int to, long sums) {
+        ValueType type = columns.types[from];
+        int maxWord = columns.terms[from].nullable ? WordLayout.NULL_WORD - 1 : Integer.MAX_VALUE;
+        if (type == null) {
+            for (int column = from; column < to; column++) {
+                ScalarKernels.addLists(tile, columns.terms[column], sums);
+            }
+        } else if (type == ValueType.FLOAT32) {
+            WordKernels.addFloat32(block, locations, columns, from, to, maxWord, sums);
+        } else if (type == ValueType.FLOAT16) {
+            WordKernels.addFloat16(block, locations, columns, from, to, maxWord, sums);
+        } else {
+            WordKernels.addIntegers(block, locations, columns, from, to, maxWord, sums);
+        }
+    }
+}
