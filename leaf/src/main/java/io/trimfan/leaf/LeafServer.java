@@ -73,6 +73,7 @@ public final class LeafServer implements AutoCloseable {
                     .updateDesiredState(DesiredState.of(state.topology(), state.deployments(), options.partition()));
         });
         if (node.warmUp() && options.expectsRowReuse()) {
+            rows.commitInitialMemory();
             LeafWarmUp.warmUpRowReuse();
         }
         logger.info("Reading the registry at {}", node.registry());

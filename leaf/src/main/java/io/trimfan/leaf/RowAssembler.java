@@ -13,7 +13,10 @@ import java.util.function.Function;
 
 /** The leaf's side of row reuse: one cache for all roots, and a decoder for each serving thread. Thread-safe. */
 public final class RowAssembler implements AutoCloseable {
+    private static final long MAX_INITIAL_BYTES = 512 << 20;
+
     private final TrimmedRowCache cache;
+    private final long initialBytes;
     private final Map<Thread, ReuseDecoder> decoders = new ConcurrentHashMap<>();
     private final Counter reusedRows;
     private final Counter incompleteFrames;
@@ -21,9 +24,15 @@ public final class RowAssembler implements AutoCloseable {
     /** {@code seed} must differ each time that a leaf starts. */
     public RowAssembler(long cacheBytes, long seed, MeterRegistry registry) {
         cache = new TrimmedRowCache(cacheBytes, seed);
+        initialBytes = Math.min(cacheBytes / 3, MAX_INITIAL_BYTES);
         reusedRows = registry.counter("trimfan.leaf.reused.rows");
         incompleteFrames = registry.counter("trimfan.leaf.rejections", "reason", "ROW_NOT_CACHED");
         registry.gauge("trimfan.leaf.row.cache.bytes", cache, rows -> (double) rows.getCommittedSize());
+    }
+
+    /** Starts to commit the memory that a cold cache fills fastest; see journal/fused-scoring.md. */
+    void commitInitialMemory() {
+        cache.commitMemory(initialBytes);
     }
 
     /** Passes a reuse payload's batch to {@code scorer}, unless rows are missing. */

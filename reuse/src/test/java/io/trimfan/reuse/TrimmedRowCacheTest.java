@@ -160,6 +160,41 @@ class TrimmedRowCacheTest {
     }
 
     @Test
+    void insertionsContinueWhileEveryFramePinsTheSameRow() {
+        FeatureSnapshot popular = createRange(0, 1);
+        link.sendRows(popular, SIGNATURE, selectAll(1));
+        MemorySegment payload =
+                MemorySegment.ofArray(ReuseLink.writePayload(link.preparePayload(popular, SIGNATURE), NO_ROWS, 0));
+        ReuseLink otherLink = new ReuseLink(cache);
+
+        for (int id = 1; id < 3_000; id += 3) {
+            FeatureSnapshot others = createRange(id, id + 3);
+            ReuseDecoder.Result result = link.decoder.decodePayload(SIGNATURE, payload, 1, _ -> {
+                assertThat(otherLink
+                                .sendRows(others, SIGNATURE, selectAll(3))
+                                .report()
+                                .storedAllRows())
+                        .isTrue();
+                return new float[0];
+            });
+            assertThat(result).isInstanceOf(ReuseDecoder.Scored.class);
+        }
+    }
+
+    @Test
+    void rowsAreFoundAfterTheIndexHasGrown() {
+        try (TrimmedRowCache largeCache = new TrimmedRowCache(64 << 20, 1)) {
+            ReuseLink largeLink = new ReuseLink(largeCache);
+            FeatureSnapshot snapshot = createRange(0, 20_000);
+            largeCache.commitMemory(Long.MAX_VALUE);
+            largeLink.sendRows(snapshot, SIGNATURE, selectAll(20_000));
+
+            assertThat(largeLink.sendRows(snapshot, SIGNATURE, NO_ROWS).missingRows().stream())
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void repairsSucceedDespiteEvictionsAndSignatureChanges() {
         List<Signature> signatures =
                 List.of(SIGNATURE, Signature.of(List.of(SampleRows.COUNT)), Signature.of(List.of(SampleRows.TAGS)));

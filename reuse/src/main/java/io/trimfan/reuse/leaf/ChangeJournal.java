@@ -16,14 +16,12 @@ final class ChangeJournal {
 
     private final long firstPosition;
     private MemorySegment changes;
-    private long capacity;
     private long endPosition;
     private long rowCount;
 
     /** With a random {@code firstPosition}, a position in an earlier journal is out of this one's range. */
     ChangeJournal(MemorySegment changes, long firstPosition) {
         this.changes = changes;
-        capacity = changes.byteSize() / Long.BYTES;
         this.firstPosition = firstPosition;
         endPosition = firstPosition;
     }
@@ -32,7 +30,6 @@ final class ChangeJournal {
     MemorySegment releaseMemory() {
         MemorySegment released = changes;
         changes = MemorySegment.NULL;
-        capacity = 0;
         return released;
     }
 
@@ -48,11 +45,11 @@ final class ChangeJournal {
 
     /** Reports the changes from {@code position}, or none and the end if the journal does not have that position. */
     CacheReport createReport(long position, int duplicateRowCount, boolean storedAllRows) {
-        boolean available = position >= Math.max(firstPosition, endPosition - capacity) && position <= endPosition;
+        boolean available = position >= Math.max(firstPosition, endPosition - getCapacity()) && position <= endPosition;
         long start = position == ReuseFormat.NO_POSITION ? findHistoryStart() : available ? position : endPosition;
         long[] reported = new long[(int) Math.min(endPosition - start, MAX_REPORT_LENGTH)];
         for (int index = 0; index < reported.length; index++) {
-            reported[index] = changes.getAtIndex(JAVA_LONG, (start + index) % capacity);
+            reported[index] = changes.getAtIndex(JAVA_LONG, (start + index) % getCapacity());
         }
         return new CacheReport(start, reported, duplicateRowCount, storedAllRows);
     }
@@ -62,13 +59,17 @@ final class ChangeJournal {
      * The oldest quarter of the journal is left out, since it may be overwritten before the root has read it.
      */
     private long findHistoryStart() {
-        return Math.max(firstPosition, endPosition - Math.min(2 * rowCount, capacity / 4 * 3));
+        return Math.max(firstPosition, endPosition - Math.min(2 * rowCount, getCapacity() / 4 * 3));
     }
 
     private void appendChange(long change) {
-        if (capacity > 0) {
-            changes.setAtIndex(JAVA_LONG, endPosition % capacity, change);
+        if (getCapacity() > 0) {
+            changes.setAtIndex(JAVA_LONG, endPosition % getCapacity(), change);
         }
         endPosition++;
+    }
+
+    private long getCapacity() {
+        return changes.byteSize() / Long.BYTES;
     }
 }

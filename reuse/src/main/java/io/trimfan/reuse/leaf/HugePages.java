@@ -12,7 +12,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /**
  * Native memory on transparent huge pages, which spare random reads a TLB miss each. {@link Arena#allocate} cannot
@@ -31,6 +32,9 @@ final class HugePages {
             linkFunction("madvise", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
     private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
 
+    private static final Executor COMMIT_THREAD = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("page-committer").daemon().factory());
+
     private HugePages() {}
 
     /** Returns uninitialized memory that lives as long as {@code arena}. A page is committed at its first access. */
@@ -48,12 +52,16 @@ final class HugePages {
     }
 
     /**
-     * Commits the page at {@code address} on another thread, without changing its content. A page fault takes milliseconds
+     * Commits {@code size} bytes at {@code address} on another thread, without changing them. A page fault takes milliseconds
      * in a virtual machine. It does nothing before Linux 5.14, and is harmless if the memory has been freed meanwhile.
      */
-    static void commitPageInBackground(long address) {
-        ForkJoinPool.commonPool()
-                .execute(() -> callFunction(MADVISE, MemorySegment.ofAddress(address), PAGE_SIZE, MADV_POPULATE_WRITE));
+    static void commitPagesInBackground(long address, long size) {
+        COMMIT_THREAD.execute(() -> {
+            // One call per page, because a call blocks every mmap of the process.
+            for (long page = address; page < address + size; page += PAGE_SIZE) {
+                callFunction(MADVISE, MemorySegment.ofAddress(page), PAGE_SIZE, MADV_POPULATE_WRITE);
+            }
+        });
     }
 
     @CanIgnoreReturnValue

@@ -1,43 +1,54 @@
 package io.trimfan.reuse.leaf;
 
-import io.trimfan.core.NativeMemory;
+import static io.trimfan.reuse.leaf.SlotTable.EMPTY;
+
+import io.trimfan.reuse.ReuseFormat;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /**
- * Finds cached rows by signature tag and hash, with linear probing. A slot holds 32 bits derived from both, and the row's
- * location. Not thread-safe.
+ * Finds cached rows by signature tag and hash. Both select a table, and give the key of a slot, whose low half is the row's
+ * location. Each table grows by itself, which bounds the pause. Not thread-safe.
  */
 final class RowIndex {
-    private static final long EMPTY = 0;
+    private static final long MAX_TABLE_SIZE = 1 << 20;
 
-    private final MemorySegment slots;
-    private final int slotCount;
+    private final SlotTable[] tables;
+    private final MemorySegment scratch;
+    private final long maxRowCount;
 
     /** The address of location 0, which no row has. */
     private final long baseAddress;
 
     private int rowCount;
 
-    /** Indexes rows at up to 256 GiB after {@code firstRowAddress}. */
-    RowIndex(MemorySegment slots, long firstRowAddress) {
-        this.slots = slots.fill((byte) 0);
-        slotCount = (int) (slots.byteSize() / Long.BYTES);
+    /** Indexes rows at up to 256 GiB after {@code firstRowAddress}, in {@code size} bytes. */
+    RowIndex(Arena arena, long size, long firstRowAddress) {
+        long address = HugePages.reserveMemory(arena, size).fill((byte) 0).address();
+        tables = new SlotTable[(int) Math.ceilDiv(size, MAX_TABLE_SIZE)];
+        int slotCount = (int) (size / tables.length / Long.BYTES);
+        Arrays.setAll(tables, index -> new SlotTable(address + (long) index * slotCount * Long.BYTES, slotCount));
+        scratch = arena.allocate((slotCount / 2 + 1L) * Long.BYTES);
+        maxRowCount = size / Long.BYTES / 4 * 3;
         baseAddress = firstRowAddress - RowMemory.ALIGNMENT;
     }
 
-    int getRowCount() {
-        return rowCount;
+    boolean isFull() {
+        return rowCount >= maxRowCount;
     }
 
-    boolean isFull() {
-        return rowCount >= slotCount / 4 * 3;
+    /** Whether the table of {@code row} is full. That takes hashes that are far from uniform. */
+    boolean isTableFull(long row) {
+        return getTable(RowMemory.getHash(row)).isFull();
     }
 
     /** Overwrites {@code count} elements of {@code addresses}. */
     void prefetchSlots(int tag, long[] hashes, int firstHash, int count, long[] addresses) {
         for (int index = 0; index < count; index++) {
-            addresses[index] =
-                    slots.address() + (long) getHomeIndex(getCheck(tag, hashes[firstHash + index])) * Long.BYTES;
+            long hash = hashes[firstHash + index];
+            SlotTable table = getTable(hash);
+            addresses[index] = table.getSlotAddress(table.getHomeIndex(getKey(tag, hash)));
         }
         RowPrefetcher.loadLines(addresses, count);
     }
@@ -48,89 +59,67 @@ final class RowIndex {
      */
     void guessRows(int tag, long[] hashes, int firstHash, int count, long[] rows) {
         for (int index = 0; index < count; index++) {
-            int check = getCheck(tag, hashes[firstHash + index]);
-            long slot = getSlot(findCheck(check, getHomeIndex(check)));
-            rows[index] = slot == EMPTY ? 0 : getAddress(slot);
+            long hash = hashes[firstHash + index];
+            SlotTable table = getTable(hash);
+            int key = getKey(tag, hash);
+            rows[index] = getAddress(table.getSlot(table.findKey(key, table.getHomeIndex(key))));
         }
     }
 
     /** Returns the address of the row with this tag and hash, or 0. */
     long findRow(int tag, long hash) {
-        long slot = getSlot(findSlotIndex(tag, hash));
-        return slot == EMPTY ? 0 : getAddress(slot);
+        SlotTable table = getTable(hash);
+        return getAddress(table.getSlot(findSlotIndex(table, tag, hash)));
     }
 
     /** Adds {@code row}, in place of any other with the same tag and hash. */
     void putRow(long row) {
         int tag = RowMemory.getTag(row);
         long hash = RowMemory.getHash(row);
-        int slotIndex = findSlotIndex(tag, hash);
-        rowCount += getSlot(slotIndex) == EMPTY ? 1 : 0;
-        setSlot(slotIndex, ((long) getCheck(tag, hash) << Integer.SIZE) | ((row - baseAddress) / RowMemory.ALIGNMENT));
+        SlotTable table = getTable(hash);
+        int slotIndex = findSlotIndex(table, tag, hash);
+        rowCount += table.getSlot(slotIndex) == EMPTY ? 1 : 0;
+        long slot = ((long) getKey(tag, hash) << Integer.SIZE) | ((row - baseAddress) / RowMemory.ALIGNMENT);
+        table.putSlot(slotIndex, slot, scratch);
     }
 
     /** Removes {@code row}. Returns false if another row had replaced it. */
     boolean removeRow(long row) {
-        int gapIndex = findSlotIndex(RowMemory.getTag(row), RowMemory.getHash(row));
-        if (getAddress(getSlot(gapIndex)) != row) {
+        long hash = RowMemory.getHash(row);
+        SlotTable table = getTable(hash);
+        int slotIndex = findSlotIndex(table, RowMemory.getTag(row), hash);
+        if (getAddress(table.getSlot(slotIndex)) != row) {
             return false;
         }
-        // Knuth's algorithm 6.4R: later slots of the run move up, unless that would put them before their home.
-        for (int index = getNextIndex(gapIndex); getSlot(index) != EMPTY; index = getNextIndex(index)) {
-            int homeIndex = getHomeIndex((int) (getSlot(index) >>> Integer.SIZE));
-            if (Math.floorMod(index - homeIndex, slotCount) >= Math.floorMod(index - gapIndex, slotCount)) {
-                setSlot(gapIndex, getSlot(index));
-                gapIndex = index;
-            }
-        }
-        setSlot(gapIndex, EMPTY);
+        table.removeSlot(slotIndex);
         rowCount--;
         return true;
     }
 
     static boolean matchesRow(long row, int tag, long hash) {
-        return RowMemory.getTag(row) == tag && RowMemory.getHash(row) == hash;
+        return ((RowMemory.getTag(row) ^ tag) | (RowMemory.getHash(row) ^ hash)) == 0;
     }
 
     /** Returns the index of the row's slot, or of the empty one where it belongs. */
-    private int findSlotIndex(int tag, long hash) {
-        int check = getCheck(tag, hash);
-        int index = findCheck(check, getHomeIndex(check));
-        while (getSlot(index) != EMPTY && !matchesRow(getAddress(getSlot(index)), tag, hash)) {
-            index = findCheck(check, getNextIndex(index));
+    private int findSlotIndex(SlotTable table, int tag, long hash) {
+        int key = getKey(tag, hash);
+        int index = table.findKey(key, table.getHomeIndex(key));
+        while (table.getSlot(index) != EMPTY && !matchesRow(getAddress(table.getSlot(index)), tag, hash)) {
+            index = table.findKey(key, table.getNextIndex(index));
         }
         return index;
     }
 
-    private int findCheck(int check, int firstIndex) {
-        int index = firstIndex;
-        while ((int) (getSlot(index) >>> Integer.SIZE) != check && getSlot(index) != EMPTY) {
-            index = getNextIndex(index);
-        }
-        return index;
+    private SlotTable getTable(long hash) {
+        return tables[(int) ((hash * tables.length) >>> (ReuseFormat.HASH_SIZE * Byte.SIZE))];
     }
 
-    private static int getCheck(int tag, long hash) {
-        return (int) hash + tag * 0x9E37_79B9;
-    }
-
-    private int getHomeIndex(int check) {
-        return (int) ((Integer.toUnsignedLong(check) * slotCount) >>> Integer.SIZE);
-    }
-
-    private int getNextIndex(int index) {
-        return index + 1 == slotCount ? 0 : index + 1;
+    /** Reverses the bytes, because the high bits of a key select its slot, and those of a hash its table. */
+    private static int getKey(int tag, long hash) {
+        return Integer.reverseBytes((int) hash) + tag * 0x9E37_79B9;
     }
 
     private long getAddress(long slot) {
-        return baseAddress + Integer.toUnsignedLong((int) slot) * RowMemory.ALIGNMENT;
-    }
-
-    private long getSlot(int index) {
-        return slots.getAtIndex(NativeMemory.LONG, index);
-    }
-
-    private void setSlot(int index, long slot) {
-        slots.setAtIndex(NativeMemory.LONG, index, slot);
+        return slot == EMPTY ? 0 : baseAddress + Integer.toUnsignedLong((int) slot) * RowMemory.ALIGNMENT;
     }
 }

@@ -11,7 +11,8 @@ import java.util.function.LongConsumer;
 
 /**
  * Rows in a circular log, with CLOCK eviction: the oldest row makes room, unless it has been used since it was written, in
- * which case it moves to the head. Not thread-safe.
+ * which case it moves to the head. The tail stays a gap ahead of the head, so a row has usually left the index, and lost its
+ * readers, long before it is overwritten. Not thread-safe.
  */
 final class RowRing {
     private static final int INDEX_DIVISOR = 16;
@@ -22,12 +23,15 @@ final class RowRing {
     /** Bounds the pause of one insertion when a long run of rows is in use. */
     private static final int MAX_MOVE_COUNT = 16;
 
+    private static final int GAP_DIVISOR = 16;
+    private static final long MAX_GAP_SIZE = 4 << 20;
+
     private final MemorySegment memory;
     private final long capacity;
     private final RowIndex index;
     private final LongConsumer evictionListener;
 
-    /** Each is 0, or the address of a row that the tail must not pass, because a thread is reading it or newer ones. */
+    /** Each is 0, or the address of a row that the head must not pass, because a thread is reading it or newer ones. */
     private final List<AtomicLong> pins = new CopyOnWriteArrayList<>();
 
     // The rows are in [tail, head), or after the head has wrapped, in [tail, wrapOffset) and [0, head).
@@ -40,13 +44,13 @@ final class RowRing {
     /** The first huge page that is not committed yet, which is requested once the head is within half a page of it. */
     private long nextPageOffset = HugePages.PAGE_SIZE;
 
-    /** {@code evictionListener} receives the address of each row just before it is overwritten. */
+    /** {@code evictionListener} receives the address of each row when it leaves the index. */
     RowRing(Arena arena, long totalSize, LongConsumer evictionListener) {
         this.evictionListener = evictionListener;
         long indexSize = totalSize / INDEX_DIVISOR;
         memory = HugePages.reserveMemory(arena, totalSize - indexSize);
         capacity = memory.byteSize() - RowMemory.PADDING_SIZE;
-        index = new RowIndex(HugePages.reserveMemory(arena, indexSize), memory.address());
+        index = new RowIndex(arena, indexSize, memory.address());
     }
 
     RowIndex getIndex() {
@@ -83,26 +87,47 @@ final class RowRing {
         }
     }
 
-    /** Copies a row from outside the ring. Returns false if it is too large, or if the oldest rows are pinned or all in use. */
+    /** Copies a row from outside the ring. Returns false if it is too large, a pin stops the head, or the oldest rows are all in use. */
     boolean tryInsertRow(long row) {
         int size = RowMemory.getSize(row);
         if (size > capacity / 4) {
             return false;
         }
+        long requiredSize = size + Math.min(capacity / GAP_DIVISOR, MAX_GAP_SIZE);
         int moveCount = 0;
-        while (!tryReserve(size) || index.isFull()) {
-            if (moveCount == MAX_MOVE_COUNT || isTailPinned()) {
+        while (!isHeadPinned(size)) {
+            if (tryReserve(size) && getFreeSize() >= requiredSize && !index.isFull()) {
+                if (index.isTableFull(row)) {
+                    return false;
+                }
+                appendRow(row, size);
+                return true;
+            }
+            if (moveCount == MAX_MOVE_COUNT || isHeadPinned(RowMemory.getSize(memory.address() + tail))) {
                 return false;
             }
             moveCount += advanceTail() ? 1 : 0;
         }
-        appendRow(row, size);
-        return true;
+        return false;
     }
 
-    private boolean isTailPinned() {
+    /** Starts to commit the first {@code size} bytes, so that the first rows do not wait for their pages. */
+    void commitMemory(long size) {
+        long endOffset = Math.min(size, memory.byteSize()) & -HugePages.PAGE_SIZE;
+        HugePages.commitPagesInBackground(memory.address(), endOffset);
+        nextPageOffset = Math.max(nextPageOffset, endOffset);
+    }
+
+    private long getFreeSize() {
+        return tail - head + (wrapped ? 0 : capacity);
+    }
+
+    /** Whether appending {@code size} bytes would make the head overwrite or skip a pinned row. */
+    private boolean isHeadPinned(int size) {
+        boolean wraps = head + size > capacity;
         for (int index = 0; index < pins.size(); index++) {
-            if (pins.get(index).get() == memory.address() + tail) {
+            long offset = pins.get(index).get() - memory.address();
+            if (offset >= 0 && ((offset >= head && offset < head + size) || (wraps && offset < size))) {
                 return true;
             }
         }
@@ -147,14 +172,15 @@ final class RowRing {
         committedSize = Math.max(committedSize, head);
         if (head > nextPageOffset - HugePages.PAGE_SIZE / 2
                 && nextPageOffset + HugePages.PAGE_SIZE <= memory.byteSize()) {
-            HugePages.commitPageInBackground(memory.address() + nextPageOffset);
+            HugePages.commitPagesInBackground(memory.address() + nextPageOffset, HugePages.PAGE_SIZE);
             nextPageOffset += HugePages.PAGE_SIZE;
         }
         setReferenced(row, false);
         index.putRow(row);
     }
 
-    private void setReferenced(long row, boolean referenced) {
-        memory.set(ValueLayout.JAVA_BOOLEAN, row - memory.address() + RowMemory.REFERENCED_OFFSET, referenced);
+    private static void setReferenced(long row, boolean referenced) {
+        NativeMemory.ALL.set(
+                ValueLayout.JAVA_BOOLEAN, NativeMemory.boundAddress(row) + RowMemory.REFERENCED_OFFSET, referenced);
     }
 }

@@ -62,6 +62,17 @@ public final class TrimmedRowCache implements AutoCloseable {
         ring = new RowRing(arena, capacity - capacity / JOURNAL_DIVISOR * MAX_SIGNATURE_COUNT, this::recordEviction);
     }
 
+    /** Starts to commit the memory of the first {@code size} bytes of rows, on another thread. */
+    public void commitMemory(long size) {
+        long stamp = lock.writeLock();
+        try {
+            checkOpen();
+            ring.commitMemory(size);
+        } finally {
+            lock.unlock(stamp);
+        }
+    }
+
     public long getCommittedSize() {
         return ring.getCommittedSize();
     }
