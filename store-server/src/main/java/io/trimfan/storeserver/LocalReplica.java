@@ -51,7 +51,7 @@ final class LocalReplica implements ShardReplica {
     @Override
     public Rows readRows(Scope[] scopes, long[] ids) {
         events.rowsRead().increment(ids.length);
-        return readWithProof((reader, proof) -> new Rows(proof, reader.readRows(scopes, ids)));
+        return readWithProof((reader, proof) -> reader.readRows(scopes, ids, proof));
     }
 
     @Override

@@ -158,7 +158,10 @@ final class DiskFaultTest {
 
         assertThat(readRevisions(store.getReplica(follower), ROW_COUNT)).containsExactly(revision);
         assertThat(store.fetchMetric(follower, "snapshots_installed_total")).isPositive();
-        assertThat(store.getReplica(follower).readChanges(0, Integer.MAX_VALUE).entities())
+        assertThat(store.getReplica(follower)
+                        .readChanges(0, Integer.MAX_VALUE)
+                        .entities()
+                        .decode())
                 .hasSize((int) revision * ROW_COUNT);
 
         store.stopNodes(1, 2, 3);

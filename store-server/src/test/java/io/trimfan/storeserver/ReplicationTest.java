@@ -58,7 +58,10 @@ final class ReplicationTest {
 
         store.startNodes(leader);
         assertThat(readRevisions(store.getReplica(leader), ROW_COUNT)).containsExactly(2L);
-        assertThat(store.getReplica(leader).readChanges(first.index(), 1000).entities())
+        assertThat(store.getReplica(leader)
+                        .readChanges(first.index(), 1000)
+                        .entities()
+                        .decode())
                 .hasSize(ROW_COUNT)
                 .allMatch(entity -> entity.revision() == 2);
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.backend.LayoutCache;
@@ -41,14 +42,12 @@ final class RowDecoder {
                     }
                 }
                 Row row = bytes == null ? null : RowFormat.decode(bytes, layouts::findLayout);
+                long ttlMillis = encoded.ttlMillis().length == 0 ? StoredEntity.NEVER : encoded.ttlMillis()[index];
                 reads.add(new RowRead(
-                        row, encoded.ageNanos(), encoded.superseded().get(index), null));
+                        row, encoded.ageNanos(), encoded.superseded().get(index), ttlMillis, null));
             } catch (TrimfanException e) {
                 EntityKey key = keyByIndex.apply(index);
-                reads.add(new RowRead(
-                        null,
-                        0,
-                        false,
+                reads.add(RowRead.ofFailure(
                         new TrimfanException(e.getCode(), e, "%s id=%d: %s", key.scope(), key.id(), e.getMessage())));
             }
         }

@@ -1,6 +1,7 @@
 package io.trimfan.store;
 
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param row null if there is no such entity, or with a {@code failure}
  * @param ageNanos the answer may lack the writes of other processes from this long before the start of the fetch
  * @param superseded whether the answer may lack a change that the change feed has already reported
+ * @param ttlMillis no group expires sooner than this after the time of {@code ageNanos}. It may be negative. With {@link
+ *     StoredEntity#NEVER}, only the change feed reports an expiry.
  * @param failure why the stored row cannot be decoded
  */
 public record RowRead(
         @Nullable Row row,
         long ageNanos,
         boolean superseded,
+        long ttlMillis,
         @Nullable TrimfanException failure) {
     public static RowRead ofCurrent(@Nullable Row row) {
-        return new RowRead(row, 0, false, null);
+        return new RowRead(row, 0, false, StoredEntity.NEVER, null);
+    }
+
+    public static RowRead ofFailure(TrimfanException failure) {
+        return new RowRead(null, 0, false, StoredEntity.NEVER, failure);
     }
 }

@@ -2,6 +2,7 @@ package io.trimfan.core.change;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.google.common.collect.Sets;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,10 +63,20 @@ public final class ChangeRule {
     public RowTransition describeTransition(EntityKey key, StoredEntity previous, StoredEntity entity) {
         Row previousRow = previous.hasRow() && entity.hasRow() ? tryDecode(() -> decodeRow(previous)) : null;
         Row row = previousRow == null ? null : tryDecode(() -> decodeRow(entity));
-        return previousRow == null || row == null
-                ? RowTransition.ofUnspecified(key)
-                : new RowTransition(
-                        key, previousRow.getRevision(), row.getRevision(), row.findChangedGroups(previousRow));
+        if (previousRow == null || row == null) {
+            return RowTransition.ofUnspecified(key);
+        }
+        Set<String> changedGroups = row.findChangedGroups(previousRow);
+        if (entity.metadata().length > 0) {
+            // A root caches a group's expiry time with its values.
+            Set<String> shortenedGroups = tryDecode(() -> EntityMetadata.decode(entity.metadata())
+                    .findGroupsThatExpireEarlier(EntityMetadata.decode(previous.metadata())));
+            if (shortenedGroups == null) {
+                return RowTransition.ofUnspecified(key);
+            }
+            changedGroups = Sets.union(changedGroups, shortenedGroups);
+        }
+        return new RowTransition(key, previousRow.getRevision(), row.getRevision(), changedGroups);
     }
 
     private Result applyEvent(StoredEntity previous, EntityChange change, long commitMillis) {

@@ -2,6 +2,7 @@ package io.trimfan.core.change;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.trimfan.core.TrimfanException;
@@ -9,6 +10,7 @@ import io.trimfan.core.TrimfanException.Code;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The event times and expiry times of one entity, in milliseconds since the Unix epoch. Mutable. */
@@ -57,6 +59,12 @@ final class EntityMetadata {
                         .mapToLong(times -> times.writeMillis)
                         .reduce(deletionMillis, Math::max)
                 + ChangeRule.RETENTION.toMillis();
+    }
+
+    Set<String> findGroupsThatExpireEarlier(EntityMetadata other) {
+        return timesByGroup.keySet().stream()
+                .filter(groupName -> getTimes(groupName).expiryMillis < other.getTimes(groupName).expiryMillis)
+                .collect(ImmutableSet.toImmutableSet());
     }
 
     /** Returns no bytes if no time is set. */

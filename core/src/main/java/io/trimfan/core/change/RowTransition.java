@@ -22,7 +22,7 @@ public record RowTransition(EntityKey key, long previousRevision, long revision,
     /*
      * A list is big-endian: the int32 count, and for each transition uint8 flags, the int64 ID and the two revisions.
      * With GROUPS_FLAG, an int32 count of names follows, each after its int32 length. Without it, the groups are those
-     * of the preceding transition.
+     * of the preceding transition. A list's first transition has the flag, so lists can be concatenated.
      */
     private static final int CANDIDATE_FLAG = 1;
     private static final int GROUPS_FLAG = 2;
@@ -40,7 +40,7 @@ public record RowTransition(EntityKey key, long previousRevision, long revision,
     public static byte[] encodeAll(List<RowTransition> transitions) {
         ByteArrayDataOutput output = ByteStreams.newDataOutput((transitions.size() + 4) * MIN_ENCODED_SIZE);
         output.writeInt(transitions.size());
-        Set<String> groups = Set.of();
+        Set<String> groups = null;
         for (RowTransition transition : transitions) {
             boolean hasOtherGroups = !transition.changedGroups.equals(groups);
             output.writeByte((transition.key.scope() == Scope.CANDIDATE ? CANDIDATE_FLAG : 0)

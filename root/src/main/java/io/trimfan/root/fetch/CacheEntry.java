@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param row null if the store had no such entity
  * @param currentNanos the latest time at which the entry is known to have been current. Its age counts from then.
+ * @param ttlEndNanos when a group may expire in the store, or {@link #NO_TTL}. From then on the entry counts as changed,
+ *     since the change feed lags when many rows expire at once.
  */
-record CacheEntry(@Nullable Row row, long currentNanos, State state) {
+record CacheEntry(@Nullable Row row, long currentNanos, State state, long ttlEndNanos) {
+    static final long NO_TTL = Long.MAX_VALUE;
+
     /** The age at which a row is no longer used. The promised bound is 30 s. */
     static final long MAX_AGE_NANOS = SECONDS.toNanos(29);
     /** The age at which a row that has changed is used only if its fetch fails. The promised bound is 2 s. */

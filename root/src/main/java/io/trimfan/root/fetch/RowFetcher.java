@@ -4,12 +4,14 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.store.RowRead;
 import io.trimfan.store.backend.StoreFutures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,8 +68,12 @@ final class RowFetcher {
             return Optional.empty();
         }
         State state = nowNanos - startNanos < RowLoader.MAX_TRACKED_FETCH_NANOS ? State.TRACKED : State.EXPIRING;
+        long currentNanos = startNanos - read.ageNanos();
+        long ttlEndNanos = read.ttlMillis() == StoredEntity.NEVER
+                ? CacheEntry.NO_TTL
+                : currentNanos + TimeUnit.MILLISECONDS.toNanos(read.ttlMillis());
         return Optional.of(
-                new CacheEntry(read.row(), startNanos - read.ageNanos(), read.superseded() ? State.CHANGED : state));
+                new CacheEntry(read.row(), currentNanos, read.superseded() ? State.CHANGED : state, ttlEndNanos));
     }
 
     private void recordFailure(Throwable failure) {

@@ -20,7 +20,7 @@ final class RowIndex {
      *   REVISION  the revision
      *   FETCHED   the revision that the shape and values were read from
      *   TIME      the time in nanoseconds
-     *   EXTENT    size (25 bits), offset / 8 (19), shape index (16), state + 1 (4); never 0, which marks an empty entry
+     *   EXTENT    size (25 bits), offset / 8 (19), shape index (16), TTL_FLAG (1), state + 1 (3); 0 marks an empty entry
      *   USE       slab sequence number (32 bits), shard (16), tick of the last use (16)
      */
     static final int ENTRY_SIZE = 48;
@@ -42,6 +42,7 @@ final class RowIndex {
     /** A tick is 268 ms, and ticks wrap after 4.9 hours, which can only make an old entry seem recently used. */
     static final int TICK_SHIFT = 28;
 
+    private static final int TTL_FLAG = 8;
     private static final int TICK_MASK = 0xffff;
     private static final State[] STATES = State.values();
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
@@ -51,25 +52,61 @@ final class RowIndex {
             long revision,
             long valueRevision,
             long nanos,
+            long ttlEndNanos,
             State state,
             int shard,
             int shapeIndex,
             int slabSequence,
             int offset,
             int size) {
+        boolean hasTtlEnded(long nowNanos) {
+            return ttlEndNanos != CacheEntry.NO_TTL && nowNanos - ttlEndNanos >= 0;
+        }
+
+        State getState(long nowNanos) {
+            return hasTtlEnded(nowNanos) ? State.CHANGED : state;
+        }
+
         Descriptor withLocation(int newSlabSequence, int newOffset) {
             return new Descriptor(
-                    revision, valueRevision, nanos, state, shard, shapeIndex, newSlabSequence, newOffset, size);
+                    revision,
+                    valueRevision,
+                    nanos,
+                    ttlEndNanos,
+                    state,
+                    shard,
+                    shapeIndex,
+                    newSlabSequence,
+                    newOffset,
+                    size);
         }
 
         Descriptor withRevision(long newRevision, int newShapeIndex) {
             return new Descriptor(
-                    newRevision, valueRevision, nanos, state, shard, newShapeIndex, slabSequence, offset, size);
+                    newRevision,
+                    valueRevision,
+                    nanos,
+                    ttlEndNanos,
+                    state,
+                    shard,
+                    newShapeIndex,
+                    slabSequence,
+                    offset,
+                    size);
         }
 
         Descriptor withState(State newState, long newNanos) {
             return new Descriptor(
-                    revision, valueRevision, newNanos, newState, shard, shapeIndex, slabSequence, offset, size);
+                    revision,
+                    valueRevision,
+                    newNanos,
+                    ttlEndNanos,
+                    newState,
+                    shard,
+                    shapeIndex,
+                    slabSequence,
+                    offset,
+                    size);
         }
     }
 
@@ -78,6 +115,8 @@ final class RowIndex {
     private final long[] words;
     /** Held for one entry at a time, so that an optimistic read seldom fails. */
     private final StampedLock lock = new StampedLock();
+    /** By position, for the entries with {@link #TTL_FLAG}. It takes memory only once there is one. */
+    private volatile long[] ttlEndNanos = {};
 
     RowIndex(long capacityBytes) {
         bucketCount = Math.clamp(capacityBytes / ENTRY_SIZE / WAY_COUNT, 1, MAX_BUCKET_COUNT);
@@ -123,6 +162,8 @@ final class RowIndex {
             long nanos = words[wordIndex + TIME];
             long extent = words[wordIndex + EXTENT];
             long use = words[wordIndex + USE];
+            long[] ttlEnds = ttlEndNanos;
+            long ttlEnd = (extent & TTL_FLAG) != 0 && ttlEnds.length > 0 ? ttlEnds[position] : CacheEntry.NO_TTL;
             if (lock.validate(stamp)) {
                 return foundId != id || extent == 0
                         ? null
@@ -130,7 +171,8 @@ final class RowIndex {
                                 revision,
                                 valueRevision,
                                 nanos,
-                                STATES[((int) extent & 0xf) - 1],
+                                ttlEnd,
+                                STATES[((int) extent & (TTL_FLAG - 1)) - 1],
                                 (int) use >>> 16,
                                 (int) (extent >>> 4) & MAX_SHAPE_INDEX,
                                 (int) (use >>> 32),
@@ -169,7 +211,14 @@ final class RowIndex {
         }
         int wordIndex = getWordIndex(position);
         long tick = exists ? words[wordIndex + USE] & TICK_MASK : toTick(nowNanos);
+        boolean hasTtl = descriptor.ttlEndNanos != CacheEntry.NO_TTL;
+        if (hasTtl && ttlEndNanos.length == 0) {
+            ttlEndNanos = new long[bucketCount * WAY_COUNT];
+        }
         long stamp = lock.writeLock();
+        if (hasTtl) {
+            ttlEndNanos[position] = descriptor.ttlEndNanos;
+        }
         ids[PADDING + position] = id;
         words[wordIndex + REVISION] = descriptor.revision;
         words[wordIndex + FETCHED] = descriptor.valueRevision;
@@ -177,6 +226,7 @@ final class RowIndex {
         words[wordIndex + EXTENT] = ((long) descriptor.size << 39)
                 | ((long) (descriptor.offset / OFFSET_ALIGNMENT) << 20)
                 | ((long) descriptor.shapeIndex << 4)
+                | (hasTtl ? TTL_FLAG : 0)
                 | (descriptor.state.ordinal() + 1);
         words[wordIndex + USE] = ((long) descriptor.slabSequence << 32) | ((long) descriptor.shard << 16) | tick;
         lock.unlockWrite(stamp);

@@ -53,7 +53,9 @@ final class RowLoader {
                 table.putEntry(
                         id,
                         shard,
-                        row.changed ? new CacheEntry(entry.row(), entry.currentNanos(), State.CHANGED) : entry,
+                        row.changed
+                                ? new CacheEntry(entry.row(), entry.currentNanos(), State.CHANGED, entry.ttlEndNanos())
+                                : entry,
                         row.startNanos);
             }
             pendingRows.remove(id, row);

@@ -66,7 +66,10 @@ final class RowTable {
             Descriptor descriptor = index.readDescriptor(positions[idIndex], ids[idIndex]);
             if (descriptor != null && storage == initialStorage) {
                 entries[idIndex] = new CacheEntry(
-                        viewRow(initialStorage, descriptor), getCurrentNanos(descriptor, coverage), descriptor.state());
+                        viewRow(initialStorage, descriptor),
+                        getCurrentNanos(descriptor, coverage),
+                        descriptor.getState(nowNanos),
+                        descriptor.ttlEndNanos());
                 index.recordUse(positions[idIndex], nowNanos);
             }
         }
@@ -85,6 +88,7 @@ final class RowTable {
                             0,
                             0,
                             entry.currentNanos(),
+                            entry.ttlEndNanos(),
                             entry.state(),
                             shard,
                             ABSENT_SHAPE_INDEX,
@@ -99,6 +103,7 @@ final class RowTable {
                 row.getRevision(),
                 row.getValueRevision(),
                 entry.currentNanos(),
+                entry.ttlEndNanos(),
                 entry.state(),
                 shard,
                 storage.shapes.addShape(row),
@@ -112,13 +117,13 @@ final class RowTable {
         index.removeDescriptor(id);
     }
 
-    synchronized boolean needsRefresh(long id) {
+    synchronized boolean needsRefresh(long id, long nowNanos) {
         Descriptor descriptor = index.readDescriptor(index.findPosition(id), id);
         if (descriptor == null) {
             return false;
         }
         Row row = viewRow(storage, descriptor);
-        return descriptor.state() == State.CHANGED
+        return descriptor.getState(nowNanos) == State.CHANGED
                 || (row != null && !row.getStaleGroups().isEmpty());
     }
 
@@ -174,9 +179,10 @@ final class RowTable {
     }
 
     private static long getCurrentNanos(Descriptor descriptor, FeedCoverage coverage) {
-        return descriptor.state() == State.TRACKED
+        long nanos = descriptor.state() == State.TRACKED
                 ? coverage.getProvenNanos(descriptor.shard(), descriptor.nanos())
                 : descriptor.nanos();
+        return descriptor.hasTtlEnded(nanos) ? descriptor.ttlEndNanos() : nanos;
     }
 
     private static @Nullable Row viewRow(Storage storage, Descriptor descriptor) {

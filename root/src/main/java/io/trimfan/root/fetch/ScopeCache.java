@@ -111,7 +111,9 @@ final class ScopeCache {
         long nowNanos = scheduler.getNanoTime();
         RequiredGroups groups = new RequiredGroups(List.of(), List.of(), nowNanos - CacheEntry.MAX_ABSENCE_AGE_NANOS);
         List<PendingRow> batch = new ArrayList<>();
-        Arrays.stream(ids).filter(table::needsRefresh).forEach(id -> loader.requestRow(id, groups, nowNanos, batch));
+        Arrays.stream(ids)
+                .filter(id -> table.needsRefresh(id, nowNanos))
+                .forEach(id -> loader.requestRow(id, groups, nowNanos, batch));
         return fetcher.fetchRows(batch);
     }
 

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
@@ -136,7 +137,7 @@ class RowCacheTest {
     @Test
     void laggingRowExpiresEarlierByItsAge() {
         long ageNanos = SECONDS.toNanos(20);
-        readFactory = row -> new RowRead(row, ageNanos, false, null);
+        readFactory = row -> new RowRead(row, ageNanos, false, StoredEntity.NEVER, null);
         RowLookup lookup = lookUpRows(0, 1);
         completeFetches(7);
 
@@ -150,7 +151,7 @@ class RowCacheTest {
 
     @Test
     void laggingRowBeyondTheMaximumAgeIsNotUsed() {
-        readFactory = row -> new RowRead(row, CacheEntry.MAX_AGE_NANOS, false, null);
+        readFactory = row -> new RowRead(row, CacheEntry.MAX_AGE_NANOS, false, StoredEntity.NEVER, null);
         RowLookup lookup = lookUpRows(0, 1);
         completeFetches(7);
 
@@ -161,7 +162,7 @@ class RowCacheTest {
     @ParameterizedTest
     @CsvSource({"999, 0", "1000, 2"})
     void absenceOfAnEntityOrGroupNeedsAProofUnderOneSecond(long ageMillis, int expectedFailureCount) {
-        readFactory = row -> new RowRead(row, MILLISECONDS.toNanos(ageMillis), false, null);
+        readFactory = row -> new RowRead(row, MILLISECONDS.toNanos(ageMillis), false, StoredEntity.NEVER, null);
         RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), 0);
         RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1, 2}, groups, ValueDemand.ALWAYS, 0);
         fetches.getLast().result.complete(new Row[] {Row.of(7, List.of()), null});
@@ -187,7 +188,7 @@ class RowCacheTest {
     void malformedRowFailsAloneAndIsNotCachedAsAbsent() {
         readFactory = row -> row != null
                 ? RowRead.ofCurrent(row)
-                : new RowRead(null, 0, false, new TrimfanException(Code.DATA_LOSS, "malformed"));
+                : RowRead.ofFailure(new TrimfanException(Code.DATA_LOSS, "malformed"));
         RowLookup lookup = lookUpRows(0, 1, 2);
         fetches.getLast().result.complete(new Row[] {Row.of(7, List.of()), null});
 
@@ -198,12 +199,27 @@ class RowCacheTest {
 
     @Test
     void proofsDoNotApplyToARowFromBeforeAReportedChange() {
-        readFactory = row -> new RowRead(row, 0, true, null);
+        readFactory = row -> new RowRead(row, 0, true, StoredEntity.NEVER, null);
         lookUpRows(0, 1);
         completeFetches(7);
         cache.onProof(0, 0, SECONDS.toNanos(2));
 
         assertThat(lookUpRows(SECONDS.toNanos(2), 1).getMissCount()).isOne();
+    }
+
+    @Test
+    void rowIsFetchedAgainAfterItsTtlAlthoughTheFeedReportsNothing() {
+        long ttlNanos = SECONDS.toNanos(100);
+        readFactory = row -> new RowRead(row, 0, false, SECONDS.toMillis(100), null);
+        lookUpRows(0, 1);
+        completeFetches(7);
+
+        cache.onProof(0, 0, ttlNanos - 1);
+        assertThat(lookUpRows(ttlNanos - 1, 1).getMissCount()).isZero();
+
+        cache.onProof(0, 0, ttlNanos + CacheEntry.MAX_CHANGED_AGE_NANOS);
+        assertThat(lookUpRows(ttlNanos + CacheEntry.MAX_CHANGED_AGE_NANOS, 1).getMissCount())
+                .isOne();
     }
 
     @Test

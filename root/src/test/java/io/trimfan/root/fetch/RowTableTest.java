@@ -135,7 +135,7 @@ class RowTableTest {
     }
 
     private static CacheEntry createEntry(Row row, long nanos) {
-        return new CacheEntry(row, nanos, CacheEntry.State.TRACKED);
+        return new CacheEntry(row, nanos, CacheEntry.State.TRACKED, CacheEntry.NO_TTL);
     }
 
     private static void assertEquivalent(CacheEntry actual, CacheEntry expected) {

@@ -10,6 +10,9 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 /** Decides when a replica takes a snapshot, which bounds its log and the time that a restart takes. */
 final class SnapshotScheduler {
     private static final long MAX_ENTRY_COUNT = 50_000;
+    /** The space of deleted rows is freed two snapshots later, also in an idle shard. */
+    private static final Duration MAX_INTERVAL = Duration.ofMinutes(10);
+
     private static final long MIN_ENTRY_COUNT = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -24,6 +27,7 @@ final class SnapshotScheduler {
     private final RaftSender sender;
     private final long snapshotBytes;
     private final Executor executor = Tasks.createSingleFlight("take a snapshot");
+    private volatile long lastStartNanos = System.nanoTime();
     private boolean closed;
 
     SnapshotScheduler(ShardStateMachine stateMachine, RatisClient ratis, RaftSender sender, long snapshotBytes) {
@@ -38,9 +42,10 @@ final class SnapshotScheduler {
         SnapshotInfo latest = stateMachine.getLatestSnapshot();
         long entryCount = stateMachine.getLastAppliedTermIndex().getIndex() - (latest == null ? 0 : latest.getIndex());
         long excessBytes = stateMachine.getBytesSinceCheckpoint() - snapshotBytes;
+        boolean isOld = System.nanoTime() - lastStartNanos >= MAX_INTERVAL.toNanos();
         boolean isDue = sender.getTimeSinceSnapshotChunk().compareTo(TRANSFER_IDLE_TIME) < 0
                 ? excessBytes >= MAX_DEFERRED_BYTES
-                : entryCount >= MAX_ENTRY_COUNT || (entryCount >= MIN_ENTRY_COUNT && excessBytes >= 0);
+                : entryCount >= MAX_ENTRY_COUNT || (entryCount >= MIN_ENTRY_COUNT && (excessBytes >= 0 || isOld));
         if (isDue) {
             executor.execute(() -> {
                 if (prepareSnapshot()) {
@@ -51,6 +56,7 @@ final class SnapshotScheduler {
     }
 
     private synchronized boolean prepareSnapshot() {
+        lastStartNanos = System.nanoTime();
         try {
             if (!closed) {
                 stateMachine.prepareSnapshot();

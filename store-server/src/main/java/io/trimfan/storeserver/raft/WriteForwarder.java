@@ -11,6 +11,7 @@ import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.storeserver.peer.PeerMethod;
 import io.trimfan.storeserver.state.BatchResults;
 import io.trimfan.storeserver.state.ByteStrings;
+import io.trimfan.storeserver.state.LogClock;
 import io.trimfan.storeserver.state.ShardReplica.Commit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -46,9 +47,6 @@ public final class WriteForwarder implements AutoCloseable {
     private static final Duration SMALL_ENTRY_INTERVAL = Duration.ofMillis(10);
 
     private static final int SMALL_ENTRY_BYTES = 256 << 10;
-
-    /** A leader appends an empty entry this often. It shows that writes work, and advances the state machine's clock. */
-    private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record QueuedBatch(byte[] bytes, CompletableFuture<Commit> commit) {}
@@ -103,7 +101,7 @@ public final class WriteForwarder implements AutoCloseable {
             long waitNanos = tickNanos - System.nanoTime();
             boolean isTick = waitNanos <= 0;
             if (isTick) {
-                tickNanos = System.nanoTime() + TICK_INTERVAL.toNanos();
+                tickNanos = System.nanoTime() + LogClock.TICK_INTERVAL.toNanos();
             }
             List<QueuedBatch> batches = isTick ? List.of() : takeBatches(Duration.ofNanos(waitNanos));
             if (isTick ? !info.isLeader() : batches.isEmpty()) {

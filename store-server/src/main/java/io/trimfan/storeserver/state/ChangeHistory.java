@@ -1,6 +1,7 @@
 package io.trimfan.storeserver.state;
 
 import com.google.common.primitives.Bytes;
+import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
@@ -59,28 +60,31 @@ final class ChangeHistory {
     /** Returns changes after {@code afterIndex}, up to the index of {@code proof}. */
     static ChangePage readPage(Database database, long afterIndex, int maxEntityCount, Proof proof) {
         if (afterIndex >= proof.index()) {
-            return new ChangePage(false, List.of(), afterIndex, afterIndex == proof.index() ? proof : null);
+            return new ChangePage(
+                    false, EncodedTransitions.EMPTY, afterIndex, afterIndex == proof.index() ? proof : null);
         }
-        List<RowTransition> entities = new ArrayList<>();
+        List<ByteBuffer> lists = new ArrayList<>();
+        int entityCount = 0;
         try (Database.Cursor cursor = database.openCursor(Keys.HISTORY_PREFIX, Keys.ofHistory(afterIndex + 1))) {
             // Read after the cursor is opened, so that whatever the cursor lacks is known to be dropped.
             if (afterIndex
                     < AppliedState.decode(database.readValue(Keys.APPLIED_STATE))
                             .historyAfterIndex()) {
-                return new ChangePage(true, List.of(), proof.index(), proof);
+                return new ChangePage(true, EncodedTransitions.EMPTY, proof.index(), proof);
             }
             for (var entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
                 long index = Keys.getLastLong(entry.key());
                 if (index > proof.index()) {
                     break;
                 }
-                entities.addAll(decodeEntities(entry.value()));
-                if (entities.size() >= maxEntityCount && index < proof.index()) {
-                    return new ChangePage(false, entities, index, null);
+                lists.add(viewTransitions(entry.value()));
+                entityCount += countEntities(entry.value());
+                if (entityCount >= maxEntityCount && index < proof.index()) {
+                    return new ChangePage(false, EncodedTransitions.joinLists(lists), index, null);
                 }
             }
         }
-        return new ChangePage(false, entities, proof.index(), proof);
+        return new ChangePage(false, EncodedTransitions.joinLists(lists), proof.index(), proof);
     }
 
     private static int countEntities(byte[] value) {
@@ -89,16 +93,16 @@ final class ChangeHistory {
                 : value.length / ENTITY_BYTES;
     }
 
-    private static List<RowTransition> decodeEntities(byte[] value) {
+    private static ByteBuffer viewTransitions(byte[] value) {
         ByteBuffer buffer = ByteBuffer.wrap(value);
         if (value[0] == VERSION) {
-            return RowTransition.decodeAll(buffer.position(1));
+            return buffer.position(1);
         }
         List<RowTransition> entities = new ArrayList<>();
         for (int offset = 0; offset < value.length; offset += ENTITY_BYTES) {
             entities.add(RowTransition.ofUnspecified(
                     new EntityKey(Keys.decodeScope(value[offset]), buffer.getLong(offset + 1))));
         }
-        return entities;
+        return ByteBuffer.wrap(RowTransition.encodeAll(entities));
     }
 }

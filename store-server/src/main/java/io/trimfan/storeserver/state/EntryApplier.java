@@ -1,5 +1,6 @@
 package io.trimfan.storeserver.state;
 
+import com.google.common.primitives.Longs;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -34,7 +36,8 @@ final class EntryApplier {
     /** Parsing a wide layout takes milliseconds. A layout that is here need not be stored: its batch may have failed. */
     private final Map<ByteBuffer, GroupLayout> layoutsByJson = new HashMap<>();
 
-    private final Map<Long, GroupLayout> storedLayouts = new HashMap<>();
+    private final Map<Long, GroupLayout> storedLayouts = new ConcurrentHashMap<>();
+    private volatile LogClock clock;
     private AppliedState state;
 
     EntryApplier(Database database, int maxHistoryEntityCount, LongConsumer changeCounter) {
@@ -44,6 +47,13 @@ final class EntryApplier {
         expiryIndex = new ExpiryIndex(database);
         state = AppliedState.decode(database.readValue(Keys.APPLIED_STATE));
         storedLayouts.putAll(parseLayouts(ShardReader.readLayouts(database)));
+        byte[] time = database.readValue(Keys.CLOCK);
+        clock = new LogClock(time == null ? 0 : Longs.fromByteArray(time), new ChangeRule(storedLayouts::get));
+    }
+
+    /** Any thread may call this. */
+    ShardReader openReader() {
+        return new ShardReader(database, clock);
     }
 
     TermIndex getLastEntry() {
@@ -73,7 +83,9 @@ final class EntryApplier {
         state = ChangeHistory.appendEntry(
                 database, transaction, state, position, changedEntities, maxHistoryEntityCount);
         transaction.writeValue(Keys.APPLIED_STATE, state.encode());
+        transaction.writeValue(Keys.CLOCK, Longs.toByteArray(entry.commitTimeMillis()));
         transaction.commit();
+        clock = new LogClock(entry.commitTimeMillis(), clock.rule());
         changeCounter.accept(changedEntities.size());
         return results;
     }
@@ -115,11 +127,10 @@ final class EntryApplier {
 
     private List<RowTransition> applyExpiries(Transaction transaction, LogEntry entry) {
         List<RowTransition> changedEntities = new ArrayList<>();
-        ChangeRule rule = new ChangeRule(storedLayouts::get);
         int maxCount = entry.batches().isEmpty() ? MAX_EXPIRIES_PER_EMPTY_ENTRY : MAX_EXPIRIES_PER_ENTRY;
         for (EntityChange expiry : expiryIndex.takeDueExpiries(transaction, entry.commitTimeMillis(), maxCount)) {
             try {
-                var _ = applyChange(transaction, rule, expiry, entry.commitTimeMillis(), changedEntities);
+                var _ = applyChange(transaction, clock.rule(), expiry, entry.commitTimeMillis(), changedEntities);
             } catch (TrimfanException e) {
                 // A malformed row stays, and its readers report it.
                 throwIfDiskFailure(e);

@@ -12,6 +12,9 @@ final class Keys {
     /** The key of the {@link AppliedState}. */
     static final byte[] APPLIED_STATE = {'a'};
 
+    /** The key of the {@link LogClock}'s time. */
+    static final byte[] CLOCK = {'t'};
+
     static final byte[] ENTITY_PREFIX = {'e'};
     static final byte[] HISTORY_PREFIX = {'h'};
     static final byte[] LAYOUT_PREFIX = {'l'};

@@ -1,11 +1,15 @@
 package io.trimfan.storeserver.state;
 
 import io.trimfan.core.Bytes;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
 import io.trimfan.storeserver.state.ShardReplica.Proof;
+import io.trimfan.storeserver.state.ShardReplica.Rows;
 import io.trimfan.storeserver.state.ShardReplica.Scan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -15,13 +19,16 @@ import org.jspecify.annotations.Nullable;
 /** The reads of {@link io.trimfan.storeserver.state.ShardReplica}, on a database that stays open until {@link #close}. */
 public final class ShardReader implements AutoCloseable {
     private final Database database;
+    private final LogClock clock;
 
-    ShardReader(Database database) {
+    ShardReader(Database database, LogClock clock) {
         this.database = database.retain();
+        this.clock = clock;
     }
 
-    public byte[] @Nullable [] readRows(Scope[] scopes, long[] ids) {
+    public Rows readRows(Scope[] scopes, long[] ids, Proof proof) {
         byte[] @Nullable [] rows = new byte[ids.length][];
+        long[] ttlMillis = {};
         byte[] @Nullable [] values = database.readEntities(
                 IntStream.range(0, ids.length)
                         .mapToObj(index -> Keys.ofEntity(scopes[index], ids[index]))
@@ -29,11 +36,35 @@ public final class ShardReader implements AutoCloseable {
                 Bytes.MAX_BUFFER_SIZE);
         for (int index = 0; index < ids.length; index++) {
             StoredEntity entity = StoredEntity.decode(values[index]);
+            long expiryMillis = getExpiryMillis(entity);
+            if (expiryMillis <= clock.timeMillis()) {
+                entity = clock.rule()
+                        .applyChange(entity, EntityChange.ofExpiry(scopes[index], ids[index]), clock.timeMillis())
+                        .entity();
+                expiryMillis = getExpiryMillis(entity);
+            }
             if (entity.hasRow()) {
                 rows[index] = entity.row();
             }
+            if (expiryMillis != StoredEntity.NEVER) {
+                if (ttlMillis.length == 0) {
+                    ttlMillis = new long[ids.length];
+                    Arrays.fill(ttlMillis, StoredEntity.NEVER);
+                }
+                // The clock may be a whole tick older than the proof.
+                ttlMillis[index] = expiryMillis - clock.timeMillis() - LogClock.TICK_INTERVAL.toMillis();
+            }
         }
-        return rows;
+        return new Rows(proof, rows, ttlMillis);
+    }
+
+    private static long getExpiryMillis(StoredEntity entity) {
+        try {
+            return entity.hasRow() ? entity.getExpiryMillis() : StoredEntity.NEVER;
+        } catch (TrimfanException _) {
+            // Malformed metadata fails the entity's writes, and must not fail a read of other entities.
+            return StoredEntity.NEVER;
+        }
     }
 
     public byte @Nullable [] readLayout(long layoutId) {

@@ -3,8 +3,8 @@ package io.trimfan.storeserver.state;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
-import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
@@ -28,9 +28,10 @@ public interface ShardReplica {
      *
      * @param proof each row is as of {@code proof.index()} or later
      * @param rows encoded rows, with null for an entity that has none
+     * @param ttlMillis see {@link io.trimfan.store.wire.Reply.Rows}
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Rows(Proof proof, byte[] @Nullable [] rows) {}
+    record Rows(Proof proof, byte[] @Nullable [] rows, long[] ttlMillis) {}
 
     /**
      * A part of the change history.
@@ -42,7 +43,7 @@ public interface ShardReplica {
      */
     record ChangePage(
             boolean truncated,
-            List<RowTransition> entities,
+            EncodedTransitions entities,
             long lastIndex,
             @Nullable Proof proof) {}
 

@@ -122,7 +122,7 @@ public final class ShardStateMachine extends BaseStateMachine {
     }
 
     public ShardReader openReader() {
-        return new ShardReader(getDatabase());
+        return requireNonNull(applier).openReader();
     }
 
     private Database getDatabase() {

@@ -11,6 +11,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
@@ -30,12 +31,13 @@ import io.trimfan.transport.ProtocolException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's end of one client connection. Only the channel's event loop accesses its mutable state. */
+/** A node's end of one client connection. Only the channel's event loop accesses its non-volatile state. */
 final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     private static final Logger logger = LoggerFactory.getLogger(ClientSession.class);
 
@@ -43,6 +45,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     private static final int IDLE_TIMEOUT_SECONDS = 30;
 
     private static final int MAX_REQUEST_BYTES = ChangeBatch.MAX_BYTES + Integer.BYTES;
+    private static final long MAX_INLINE_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int CHANGE_PAGE_SIZE = 4096;
     private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(8 << 20, 16 << 20);
 
@@ -51,6 +54,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     private final ShardReplica replica;
     private final ReadScheduler reads;
     private int protocolVersion = StoreMessage.MIN_PROTOCOL_VERSION;
+    private volatile long lastReadNanos;
     private boolean authenticated;
     private boolean writeAuthorized;
     private @Nullable CompletableFuture<ScanCursor> scan;
@@ -102,13 +106,13 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
             case Request.ReadStatus _ -> completedFuture(new Reply.Status(replica.getStatus()));
             case Request.Fetch fetch -> {
                 checkCount("keys", fetch.keys().size(), Request.MAX_KEY_COUNT);
-                yield reads.submitRead(
+                yield submitFetch(
                         proof -> proof.index() >= fetch.minIndex()
                                 && (!fetch.linearizable() || isLinearizable.test(proof)),
-                        () -> readRows(fetch.keys()));
+                        fetch.keys());
             }
             case Request.ReadChanges(long afterIndex) ->
-                reads.submitRead(proof -> proof.index() >= afterIndex, () -> readChanges(afterIndex));
+                reads.submitFeedRead(proof -> proof.index() >= afterIndex, () -> readChanges(afterIndex));
             case Request.ReadLayout(long layoutId) ->
                 reads.submitRead(_ -> true, () -> new Reply.Layout(replica.readLayout(layoutId)))
                         // A layout never changes, so only its absence has to wait for a proof.
@@ -157,6 +161,14 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
         }
     }
 
+    /** Reads on the event loop while reads are quick, because waking another thread and being woken by it costs more. */
+    private CompletableFuture<Reply> submitFetch(Predicate<Proof> condition, List<EntityKey> keys) {
+        Proof proof = replica.findProof();
+        return lastReadNanos < MAX_INLINE_READ_NANOS && proof != null && condition.test(proof)
+                ? completedFuture(readRows(keys))
+                : reads.submitRead(condition, () -> readRows(keys));
+    }
+
     private Reply readRows(List<EntityKey> keys) {
         if (!channel.isWritable()) {
             throw new TrimfanException(
@@ -170,15 +182,18 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
             scopes[index] = keys.get(index).scope();
             ids[index] = keys.get(index).id();
         }
+        long startNanos = System.nanoTime();
         ShardReplica.Rows rows = replica.readRows(scopes, ids);
+        lastReadNanos = System.nanoTime() - startNanos;
         return new Reply.Rows(
-                rows.proof().index(), System.nanoTime() - rows.proof().nanos(), rows.rows());
+                rows.proof().index(), System.nanoTime() - rows.proof().nanos(), rows.rows(), rows.ttlMillis());
     }
 
     private Reply readChanges(long afterIndex) {
         if (afterIndex == Request.ReadChanges.NO_INDEX) {
             Proof proof = requireNonNull(replica.findProof(), "the replica has restarted");
-            return new Reply.Changes(proof.index(), System.nanoTime() - proof.nanos(), true, true, List.of());
+            return new Reply.Changes(
+                    proof.index(), System.nanoTime() - proof.nanos(), true, true, EncodedTransitions.EMPTY);
         }
         ShardReplica.ChangePage page = replica.readChanges(afterIndex, CHANGE_PAGE_SIZE);
         Proof proof = page.proof();

@@ -26,7 +26,11 @@ final class ReadScheduler implements AutoCloseable {
     private static final int MAX_READ_COUNT = 4096;
 
     private record Read(
-            Predicate<Proof> condition, Supplier<Reply> reader, CompletableFuture<Reply> reply, long startNanos) {
+            Predicate<Proof> condition,
+            Supplier<Reply> reader,
+            Executor executor,
+            CompletableFuture<Reply> reply,
+            long startNanos) {
         boolean isExpired() {
             return System.nanoTime() - startNanos >= Request.READ_TIMEOUT_NANOS;
         }
@@ -34,6 +38,10 @@ final class ReadScheduler implements AutoCloseable {
 
     private final ShardReplica replica;
     private final ExecutorService readers;
+
+    /** One thread, so that many subscribers that catch up at once leave the others to the fetches. */
+    private final ExecutorService feedReader = createPool("store-feed-", 1);
+
     private final Semaphore permits = new Semaphore(MAX_READ_COUNT);
 
     @GuardedBy("this")
@@ -41,29 +49,41 @@ final class ReadScheduler implements AutoCloseable {
 
     ReadScheduler(ShardReplica replica, int threadCount, ScheduledExecutorService timer) {
         this.replica = replica;
-        readers = new ThreadPoolExecutor(
+        readers = createPool("store-reader-", threadCount);
+        replica.addProgressListener(this::startWaitingReads);
+        var _ = timer.scheduleWithFixedDelay(this::startWaitingReads, 1, 1, SECONDS);
+    }
+
+    private static ExecutorService createPool(String namePrefix, int threadCount) {
+        return new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 0,
                 SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("store-reader-", 0).daemon().factory(),
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
-        replica.addProgressListener(this::startWaitingReads);
-        var _ = timer.scheduleWithFixedDelay(this::startWaitingReads, 1, 1, SECONDS);
     }
 
     CompletableFuture<Reply> submitRead(Predicate<Proof> condition, Supplier<Reply> reader) {
+        return submitRead(condition, reader, readers);
+    }
+
+    private CompletableFuture<Reply> submitRead(Predicate<Proof> condition, Supplier<Reply> reader, Executor executor) {
         if (!permits.tryAcquire()) {
             throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "the node has %d reads in progress", MAX_READ_COUNT);
         }
-        Read read = new Read(condition, reader, new CompletableFuture<>(), System.nanoTime());
+        Read read = new Read(condition, reader, executor, new CompletableFuture<>(), System.nanoTime());
         synchronized (this) {
             if (!tryStartRead(read)) {
                 waitingReads.add(read);
             }
         }
         return read.reply();
+    }
+
+    CompletableFuture<Reply> submitFeedRead(Predicate<Proof> condition, Supplier<Reply> reader) {
+        return submitRead(condition, reader, feedReader);
     }
 
     Executor getExecutor() {
@@ -79,7 +99,7 @@ final class ReadScheduler implements AutoCloseable {
         if (proof != null && !read.condition().test(proof) && !read.isExpired()) {
             return false;
         }
-        readers.execute(() -> runRead(read));
+        read.executor().execute(() -> runRead(read));
         return true;
     }
 
@@ -104,5 +124,6 @@ final class ReadScheduler implements AutoCloseable {
     @Override
     public void close() {
         readers.close();
+        feedReader.close();
     }
 }

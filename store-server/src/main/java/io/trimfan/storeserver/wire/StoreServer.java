@@ -9,7 +9,7 @@ import io.trimfan.transport.netty.LinkServer;
 
 /** Serves a shard replica to roots and commands. */
 public final class StoreServer implements AutoCloseable {
-    private static final int MAX_EVENT_LOOP_COUNT = 4;
+    private static final int MAX_EVENT_LOOP_COUNT = 8;
 
     /** Answers to fetches are bursts. Every Linux kernel has this algorithm, and permits it to any process. */
     private static final CongestionControl CONGESTION_CONTROL = new CongestionControl("reno");
@@ -21,7 +21,7 @@ public final class StoreServer implements AutoCloseable {
     public StoreServer(HostAndPort address, Credentials credentials, ShardReplica replica) {
         credentials.checkBindAddress(address.getHost());
         int coreCount = Runtime.getRuntime().availableProcessors();
-        eventLoops = new EventLoops("store-server", Math.clamp(coreCount / 2, 1, MAX_EVENT_LOOP_COUNT));
+        eventLoops = new EventLoops("store-server", Math.clamp(coreCount, 1, MAX_EVENT_LOOP_COUNT));
         reads = new ReadScheduler(
                 replica,
                 Math.clamp(2L * coreCount, 4, 16),

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
@@ -21,8 +22,10 @@ import io.trimfan.storeserver.state.ShardReplica.Proof;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,7 +85,7 @@ final class EntryApplierTest {
         applyBatch(createBatch(WRITER_ID, 1, 0, createWrite(9, 2)));
 
         assertThat(readRevision(7)).isZero();
-        assertThat(readPage(0, 100).entities())
+        assertThat(readPage(0, 100).entities().decode())
                 .containsExactly(RowTransition.ofUnspecified(new EntityKey(Scope.CANDIDATE, 9)));
     }
 
@@ -93,10 +96,10 @@ final class EntryApplierTest {
         }
 
         assertThat(readPage(4, 100).truncated()).isTrue();
-        assertThat(readPage(5, 100).entities()).hasSize(MAX_HISTORY_ENTITY_COUNT);
+        assertThat(readPage(5, 100).entities().decode()).hasSize(MAX_HISTORY_ENTITY_COUNT);
         assertThat(readPage(5, 3).lastIndex()).isEqualTo(8);
         assertThat(readPage(5, 3).proof()).isNull();
-        assertThat(readPage(16, 3)).isEqualTo(new ChangePage(false, List.of(), 16, null));
+        assertThat(readPage(16, 3)).isEqualTo(new ChangePage(false, EncodedTransitions.EMPTY, 16, null));
     }
 
     @Test
@@ -112,14 +115,14 @@ final class EntryApplierTest {
             applyBatch(createBatch(WRITER_ID, sequence, sequence, createWrite(7, sequence + 1)));
         }
 
-        assertThat(readPage(0, 2).entities())
+        assertThat(readPage(0, 2).entities().decode())
                 .extracting(RowTransition::key, RowTransition::previousRevision, RowTransition::revision)
                 .containsExactly(tuple(key, 0L, 0L), tuple(key, 1L, 2L));
 
         applyBatch(createBatch(UUID.randomUUID(), 0, 0, createWrite(8, 1)));
 
         assertThat(readPage(0, 100).truncated()).isTrue();
-        assertThat(readPage(1, 100).entities()).hasSize(MAX_HISTORY_ENTITY_COUNT);
+        assertThat(readPage(1, 100).entities().decode()).hasSize(MAX_HISTORY_ENTITY_COUNT);
     }
 
     @Test
@@ -133,6 +136,56 @@ final class EntryApplierTest {
 
         assertThat(database.readValue(writerKey)).isNull();
         assertThat(database.readValue(Keys.ofResult(writerKey, 0))).isNull();
+    }
+
+    @Test
+    void readsOmitEveryExpiredRowBeforeTheLogHasRemovedIt() {
+        long[] ids = LongStream.range(0, 25_000).toArray();
+        byte[] row = createWrite(0, 1).content().row();
+        applyBatch(createBatch(
+                WRITER_ID,
+                0,
+                0,
+                Arrays.stream(ids)
+                        .mapToObj(id -> EntityChange.ofWrite(
+                                Scope.CANDIDATE, id, row, EntityChange.NO_EVENT_TIME, new long[] {9000}))
+                        .toArray(EntityChange[]::new)));
+
+        applyTick(8000);
+        assertThat(Arrays.asList(readRows(ids).rows())).doesNotContainNull();
+        assertThat(readRows(ids.length - 1, ids.length).ttlMillis()).containsExactly(500, StoredEntity.NEVER);
+
+        applyTick(9000);
+        assertThat(Arrays.asList(readRows(ids).rows())).containsOnlyNulls();
+        applier = new EntryApplier(database, MAX_HISTORY_ENTITY_COUNT, _ -> {});
+        assertThat(Arrays.asList(readRows(ids).rows())).containsOnlyNulls();
+        assertThat(readRevision(ids.length - 1)).isOne();
+
+        applyTick(9500);
+        applyTick(10_000);
+        assertThat(readRevision(ids.length - 1)).isZero();
+    }
+
+    @Test
+    void aShorterTtlIsAChangeOfItsGroupAlthoughTheValuesAreEqual() {
+        byte[] row = createWrite(7, 2).content().row();
+        applyBatch(createBatch(
+                WRITER_ID,
+                0,
+                0,
+                createWrite(7, 1),
+                EntityChange.ofWrite(Scope.CANDIDATE, 7, row, EntityChange.NO_EVENT_TIME, new long[] {9000})));
+
+        assertThat(readPage(0, 100).entities().decode().getLast().changedGroups())
+                .containsExactly("topics");
+    }
+
+    private ShardReplica.Rows readRows(long... ids) {
+        Scope[] scopes = new Scope[ids.length];
+        Arrays.fill(scopes, Scope.CANDIDATE);
+        try (ShardReader reader = applier.openReader()) {
+            return reader.readRows(scopes, ids, new Proof(lastIndex, 0));
+        }
     }
 
     private void applyTick(long timeMillis) {

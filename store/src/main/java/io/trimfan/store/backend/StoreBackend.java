@@ -27,11 +27,12 @@ public interface StoreBackend extends AutoCloseable {
      * @param rows null where the store has no such entity
      * @param ageNanos the rows may lack the writes of other processes from this long before the start of the fetch
      * @param superseded the indexes of the rows that may lack a change that the feed has already reported
+     * @param ttlMillis each row's {@link io.trimfan.store.RowRead#ttlMillis}, or empty if the store names none
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded) {
+    record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded, long[] ttlMillis) {
         public static EncodedRows ofCurrent(byte[] @Nullable [] rows) {
-            return new EncodedRows(rows, 0, new BitSet(0));
+            return new EncodedRows(rows, 0, new BitSet(0), new long[0]);
         }
     }
 

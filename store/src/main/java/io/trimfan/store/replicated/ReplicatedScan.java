@@ -88,7 +88,7 @@ final class ReplicatedScan implements StoreScan {
         long endIndex = fetchCommitIndex(shard);
         for (long index = startIndex; index < endIndex; ) {
             Reply.Changes changes = awaitResult(shard.submitRead(new Request.ReadChanges(index)));
-            if (changes.truncated() || !changes.transitions().isEmpty()) {
+            if (changes.truncated() || !changes.transitions().decode().isEmpty()) {
                 return true;
             }
             index = changes.index();

@@ -47,6 +47,7 @@ final class ShardClient {
                 .thenApply(reply -> new StoreBackend.EncodedRows(
                         reply.rows(),
                         linearizable ? 0 : reply.ageNanos(),
-                        reportedChanges.findChangedAfter(keys, reply.index())));
+                        reportedChanges.findChangedAfter(keys, reply.index()),
+                        reply.ttlMillis()));
     }
 }

@@ -54,14 +54,14 @@ final class ShardFeed {
     }
 
     private void reportChanges(Reply.Changes changes, long sentNanos) {
+        List<RowTransition> allTransitions = changes.transitions().decode();
         if (changes.truncated()) {
             shard.getReportedChanges().recordUnknownChanges(changes.index());
             startNanos = scheduler.getNanoTime();
         }
-        shard.getReportedChanges()
-                .recordChanges(Lists.transform(changes.transitions(), RowTransition::key), changes.index());
+        shard.getReportedChanges().recordChanges(Lists.transform(allTransitions, RowTransition::key), changes.index());
         for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
-            List<RowTransition> transitions = changes.transitions().stream()
+            List<RowTransition> transitions = allTransitions.stream()
                     .filter(transition -> transition.key().scope() == scope)
                     .toList();
             if (!transitions.isEmpty()) {

@@ -2,9 +2,9 @@ package io.trimfan.store.wire;
 
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
-import io.trimfan.core.change.RowTransition;
 import io.trimfan.store.member.NodeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +21,12 @@ public sealed interface Reply extends StoreMessage {
 
     record Status(NodeStatus status) implements Reply {}
 
-    /** Encoded rows as of {@code index} or later, with null for an entity that has none. */
-    record Rows(long index, long ageNanos, byte[] @Nullable [] rows) implements Reply {}
+    /**
+     * Encoded rows as of {@code index} or later, with null for an entity that has none.
+     *
+     * @param ttlMillis each row's {@link io.trimfan.store.RowRead#ttlMillis}, or empty if no row expires
+     */
+    record Rows(long index, long ageNanos, byte[] @Nullable [] rows, long[] ttlMillis) implements Reply {}
 
     /**
      * The entities that changed up to {@code index}.
@@ -30,7 +34,7 @@ public sealed interface Reply extends StoreMessage {
      * @param truncated whether changes are missing, because the history does not reach back to the requested index
      * @param complete whether the replica has no later changes. Otherwise {@code ageNanos} is 0 and proves nothing.
      */
-    record Changes(long index, long ageNanos, boolean truncated, boolean complete, List<RowTransition> transitions)
+    record Changes(long index, long ageNanos, boolean truncated, boolean complete, EncodedTransitions transitions)
             implements Reply {}
 
     /** {@code json} is null if the shard lacks the layout. */

@@ -8,6 +8,7 @@ import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
@@ -18,8 +19,8 @@ import io.trimfan.store.wire.StoreMessage.Envelope;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.Payload;
 import io.trimfan.transport.ProtocolException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -49,6 +50,7 @@ public final class StoreCodec {
     private static final int COMMITTED = 102;
     private static final int SCAN_PAGE = 103;
     private static final int CHANGES = 104;
+    private static final int ROWS_WITH_TTLS = 105;
 
     private static final int MIN_BODY_CAPACITY = 2048;
     private static final List<Scope> SCOPES = List.of(Scope.USER, Scope.CANDIDATE);
@@ -74,6 +76,9 @@ public final class StoreCodec {
             for (byte[] row : reply.rows()) {
                 size += Integer.BYTES + (row == null ? 0 : row.length);
             }
+            size += (long) Long.BYTES * reply.ttlMillis().length;
+        } else if (message instanceof Reply.Changes changes) {
+            size += changes.transitions().bytes().length;
         }
         return size;
     }
@@ -123,16 +128,23 @@ public final class StoreCodec {
                 for (byte[] row : reply.rows()) {
                     writeBytes(body, row);
                 }
-                yield ROWS;
+                if (protocolVersion == 1 || reply.ttlMillis().length == 0) {
+                    yield ROWS;
+                }
+                Arrays.stream(reply.ttlMillis()).forEach(body::writeLongLE);
+                yield ROWS_WITH_TTLS;
             }
             case Reply.Changes changes -> {
                 body.writeLongLE(changes.index()).writeLongLE(changes.ageNanos());
                 body.writeBoolean(changes.truncated()).writeBoolean(changes.complete());
                 if (protocolVersion == 1) {
-                    writeList(body, Lists.transform(changes.transitions(), RowTransition::key), StoreCodec::writeKey);
+                    writeList(
+                            body,
+                            Lists.transform(changes.transitions().decode(), RowTransition::key),
+                            StoreCodec::writeKey);
                     yield CHANGES_VERSION_1;
                 }
-                writeBytes(body, RowTransition.encodeAll(changes.transitions()));
+                writeBytes(body, changes.transitions().bytes());
                 yield CHANGES;
             }
             case Reply.Layout layout -> {
@@ -183,7 +195,7 @@ public final class StoreCodec {
             case SCAN -> new Request.Scan();
             case FAILURE -> new Reply.Failure(Code.valueOf(readString(body)), readString(body));
             case STATUS -> new Reply.Status(Json.parse(readBytes(body), NodeStatus.class, "a store node's status"));
-            case ROWS -> new Reply.Rows(body.readLongLE(), body.readLongLE(), readRows(body));
+            case ROWS, ROWS_WITH_TTLS -> readRows(body, type == ROWS_WITH_TTLS);
             case CHANGES, CHANGES_VERSION_1 ->
                 new Reply.Changes(
                         body.readLongLE(),
@@ -191,8 +203,9 @@ public final class StoreCodec {
                         body.readBoolean(),
                         body.readBoolean(),
                         type == CHANGES
-                                ? RowTransition.decodeAll(ByteBuffer.wrap(readBytes(body)))
-                                : readList(body, buffer -> RowTransition.ofUnspecified(readKey(buffer))));
+                                ? new EncodedTransitions(readBytes(body))
+                                : EncodedTransitions.of(
+                                        readList(body, buffer -> RowTransition.ofUnspecified(readKey(buffer)))));
             case LAYOUT -> new Reply.Layout(readNullableBytes(body));
             case SAMPLE -> new Reply.Sample(readList(body, StoreCodec::readKey));
             case COMMITTED -> new Reply.Committed(body.readLongLE(), ChangeOutcome.decodeAll(readBytes(body)));
@@ -202,12 +215,16 @@ public final class StoreCodec {
         };
     }
 
-    private static byte[] @Nullable [] readRows(ByteBuf body) {
+    private static Reply.Rows readRows(ByteBuf body, boolean hasTtls) {
+        long logIndex = body.readLongLE();
+        long ageNanos = body.readLongLE();
         byte[] @Nullable [] rows = new byte[readSize(body)][];
         for (int index = 0; index < rows.length; index++) {
             rows[index] = readNullableBytes(body);
         }
-        return rows;
+        long[] ttlMillis = new long[hasTtls ? rows.length : 0];
+        Arrays.setAll(ttlMillis, _ -> body.readLongLE());
+        return new Reply.Rows(logIndex, ageNanos, rows, ttlMillis);
     }
 
     private static void writeKey(ByteBuf body, EntityKey key) {

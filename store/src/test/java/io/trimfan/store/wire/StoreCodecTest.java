@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
@@ -55,8 +56,8 @@ final class StoreCodecTest {
     @Test
     void clientOfVersion1GetsOnlyTheKeysOfChanges() {
         EntityKey key = new EntityKey(Scope.CANDIDATE, 7);
-        Reply.Changes changes =
-                new Reply.Changes(5, 6, false, true, List.of(new RowTransition(key, 1, 2, Set.of("counts"))));
+        Reply.Changes changes = new Reply.Changes(
+                5, 6, false, true, EncodedTransitions.of(List.of(new RowTransition(key, 1, 2, Set.of("counts")))));
 
         Frame frame = encodeFrame(1, changes, 1);
 
@@ -64,7 +65,8 @@ final class StoreCodecTest {
         assertThat(ByteBufUtil.hexDump(frame.body().buffer()))
                 .isEqualTo("0500000000000000" + "0600000000000000" + "0001" + "01000000" + "010700000000000000");
         assertThat(StoreCodec.decode(frame).message())
-                .isEqualTo(new Reply.Changes(5, 6, false, true, List.of(RowTransition.ofUnspecified(key))));
+                .isEqualTo(new Reply.Changes(
+                        5, 6, false, true, EncodedTransitions.of(List.of(RowTransition.ofUnspecified(key)))));
     }
 
     @Test
@@ -115,17 +117,18 @@ final class StoreCodecTest {
                         4L,
                         "",
                         List.of(StoreMember.parse(1, 0, "[::1]:7400", flag)))),
-                new Reply.Rows(number, ~number, new byte[][] {bytes, null}),
+                new Reply.Rows(
+                        number, ~number, new byte[][] {bytes, null}, flag ? new long[] {number, 1} : new long[0]),
                 new Reply.Changes(
                         number,
                         ~number,
                         flag,
                         !flag,
-                        List.of(
+                        EncodedTransitions.of(List.of(
                                 new RowTransition(keys.getFirst(), number, 1, Set.of("counts")),
                                 new RowTransition(keys.getLast(), 2, number, Set.of("counts")),
                                 RowTransition.ofUnspecified(keys.getFirst()),
-                                new RowTransition(keys.getLast(), number, 3, Set.of("counts", "image")))),
+                                new RowTransition(keys.getLast(), number, 3, Set.of("counts", "image"))))),
                 new Reply.Layout(flag ? bytes : null),
                 new Reply.Sample(keys),
                 new Reply.Committed(number, List.of(ChangeOutcome.values())),
