@@ -6,15 +6,22 @@ import com.google.common.base.Stopwatch;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.RowPacker;
 import io.trimfan.bench.workload.Workload;
+import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.value.FeatureValue;
 import io.trimfan.store.BulkWriter;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -22,11 +29,16 @@ import java.util.stream.Stream;
 /**
  * Loads the main benchmark's candidates into a scratch store, then fetches their cache misses through five clients while
  * updates run. Arguments: {@code URI FETCHES_PER_SECOND [SERVER_PID...]}.
+ *
+ * <p>The system properties {@code rowCount}, {@code phases} and {@code phaseSeconds} change the run. A phase named {@code backfill}
+ * also adds a group to 40,000 rows per second.
  */
 public final class StoreMeasurement {
     static final int ROW_COUNT = Integer.getInteger("rowCount", 1_000_000);
     static final int IDS_PER_FETCH = 170;
     private static final int CLIENT_COUNT = 5;
+    private static final int PHASE_SECONDS = Integer.getInteger("phaseSeconds", 25);
+    private static final int BACKFILL_ROWS_PER_SECOND = 40_000;
     private static final int ROWS_PER_WRITE = 1000;
     private static final int UPDATES_PER_SECOND = 2000;
     private static final int DISTINCT_ROW_COUNT = 10_000;
@@ -41,8 +53,16 @@ public final class StoreMeasurement {
                 .limit(CLIENT_COUNT)
                 .toList();
         loadRows(clients.getFirst(), writeFactory);
-        for (String phase : List.of("warm-up", "measured")) {
-            int seconds = phase.equals("measured") ? 30 : 20;
+        for (String phase :
+                System.getProperty("phases", "warm-up,steady,backfill").split(",", -1)) {
+            int seconds = PHASE_SECONDS;
+            CompletableFuture<Void> backfill = CompletableFuture.runAsync(
+                    () -> {
+                        if (phase.equals("backfill")) {
+                            System.out.println("backfill batches: " + backfillGroup(clients.getLast(), servers));
+                        }
+                    },
+                    task -> new Thread(task).start());
             CompletableFuture<String> updates = CompletableFuture.supplyAsync(() -> OpenLoop.runOperations(
                     UPDATES_PER_SECOND,
                     seconds,
@@ -66,6 +86,24 @@ public final class StoreMeasurement {
             System.out.printf("%s fetches: %s%n%s updates: %s%n", phase, fetches, phase, updates.join());
         }
         clients.forEach(FeatureStore::close);
+    }
+
+    private static String backfillGroup(FeatureStore store, List<ProcessHandle> servers) {
+        Feature feature =
+                Feature.of("added", CANDIDATE, ValueType.INT64).asList().withGroup("added");
+        PackedGroup group = PackedGroup.of(
+                GroupLayout.of(new FeatureGroup(CANDIDATE, "added", List.of(feature))),
+                Map.of(feature.name(), FeatureValue.ofLongs(feature, new long[15])));
+        AtomicLong nextId = new AtomicLong();
+        return OpenLoop.runOperations(
+                BACKFILL_ROWS_PER_SECOND / ROWS_PER_WRITE,
+                PHASE_SECONDS,
+                servers,
+                _ -> store.writeRows(
+                        CANDIDATE,
+                        Stream.generate(() -> new EntityWrite(nextId.getAndIncrement() % ROW_COUNT, List.of(group)))
+                                .limit(ROWS_PER_WRITE)
+                                .toList()));
     }
 
     static LongFunction<EntityWrite> createWriteFactory() {

@@ -3,13 +3,17 @@ package io.trimfan.root.admission;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.root.admission.QueueMonitor.Delay;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Refuses the excess under overload, so that the other requests finish in time. Thread-safe.
@@ -23,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * limit has stopped refusing. See journal/admission.md.
  */
 public final class AdmissionController {
+    private static final Logger logger = LoggerFactory.getLogger(AdmissionController.class);
+
     static final int MAX_REQUEST_COUNT = 1024;
 
     /** Larger requests wait longer than the median, and a response can wait for the same link again. */
@@ -181,11 +187,21 @@ public final class AdmissionController {
         }
         // Without arrivals a backlog is draining, although each of its responses is later than the previous one.
         if ((hasBottleneck && window.hasArrival()) || isOverloaded()) {
+            if (!isOverloaded()) {
+                logger.warn("Refusing requests, because of a standing queue in {}", listBottlenecks());
+            }
             lastRefusalNanos = isOverloaded() ? lastRefusalNanos : nowNanos;
             meanCost = window.getMeanCost();
             costLimit = Math.max(meanCost, computeLimit(delay));
         }
         window = new ResponseWindow(nowNanos);
+    }
+
+    private List<String> listBottlenecks() {
+        Map<String, QueueMonitor> queues = new TreeMap<>(
+                Map.of("the root's threads", workerQueue, "the store", storeQueue, "whole responses", responseQueue));
+        partitionQueues.forEach((partition, queue) -> queues.put("partition " + partition, queue));
+        return List.copyOf(Maps.filterValues(queues, QueueMonitor::isBottleneck).keySet());
     }
 
     /** Returns the limit that moves {@code delay} towards its target. */

@@ -92,6 +92,7 @@ public final class StoreCheck implements Callable<Integer> {
         CheckRun run = new CheckRun(cluster.access(), history, deadlineMillis, seed);
         StatusCheck statusCheck = new StatusCheck(cluster, run::addViolation);
         run.setUpData();
+        CpuPressure.startReports();
         cluster.store().listNodes().forEach(StoreNode::copyDisk);
         cluster.store().waitUntilHealthy();
         for (int index = 0; index < scheduleCount && run.canContinue(); index++) {
