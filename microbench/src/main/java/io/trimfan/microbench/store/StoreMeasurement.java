@@ -84,6 +84,7 @@ public final class StoreMeasurement {
                             .reduce(CompletableFuture::allOf)
                             .orElseThrow());
             System.out.printf("%s fetches: %s%n%s updates: %s%n", phase, fetches, phase, updates.join());
+            backfill.join();
         }
         clients.forEach(FeatureStore::close);
     }
