@@ -39,7 +39,9 @@ public record Feature(
     public Feature {
         checkName("feature name", name);
         checkName("group name", group);
-        group = group.intern(); // Projection compares group names once per row; equal references compare fastest.
+        // Projection compares names in every request. Equal references compare without reading the characters.
+        name = name.intern();
+        group = group.intern();
         if (name.equals("id")) {
             throw invalidArgument("feature name 'id' is reserved for the entity ID of a row");
         }

@@ -3,6 +3,7 @@ package io.trimfan.core.row;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.trimfan.core.Bytes;
+import io.trimfan.core.Prefetch;
 import io.trimfan.core.row.GroupLayout.FixedSection;
 import io.trimfan.core.row.GroupLayout.SparseSection;
 import java.util.Arrays;
@@ -14,6 +15,8 @@ public final class GroupTrimmer {
      * Both layouts order their parts in the same way, so the output is written strictly from front to back. Every store
      * can therefore be a whole word, whose surplus bytes the next store overwrites.
      */
+    private static final int MAX_PREFETCH_SIZE = 2_048;
+
     private final GroupLayout source;
     private final GroupLayout target;
     private final boolean[] keptFeatures;
@@ -73,6 +76,11 @@ public final class GroupTrimmer {
 
     /** Writes the trimmed copy of a well-formed group at {@code outputOffset}, and returns its size. */
     public int trimGroup(byte[] input, int inputOffset, byte[] output, int outputOffset) {
+        // The addresses of sparse and variable values depend on earlier loads, so their cache misses would not overlap.
+        Prefetch.loadRange(
+                input,
+                inputOffset,
+                inputOffset + Math.min(RowFormat.getGroupSize(input, inputOffset), MAX_PREFETCH_SIZE));
         int outputEnd = outputOffset;
         for (int section = 0; section < bitSections.length; section++) {
             outputEnd = copyPresence(section, input, inputOffset, output, outputEnd);

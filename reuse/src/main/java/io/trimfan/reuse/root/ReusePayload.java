@@ -21,7 +21,7 @@ public final class ReusePayload {
     private final RowKeys keys;
     private final RowTrimmer trimmer;
     private final TrimmedRows rows;
-    private final byte[] sharedColumns;
+    private final int sharedSize;
     private final double inlineRowSize;
 
     ReusePayload(Projection projection, RowKeys keys, RowSample sample, RowTrimmer trimmer, TrimmedRows rows) {
@@ -31,8 +31,10 @@ public final class ReusePayload {
         this.rows = rows;
         rows.reset(keys.getRowCount());
         PayloadColumns columns = projection.getNonCandidatePayload();
-        sharedColumns = new byte[columns.getSize()];
-        columns.writeTo(MemorySegment.ofArray(sharedColumns));
+        sharedSize = columns.getSize();
+        rows.reserveBytes(sharedSize);
+        columns.writeTo(MemorySegment.ofArray(rows.bytes));
+        rows.end = sharedSize;
         inlineRowSize =
                 sample.isEmpty() ? trimmer.getMinRowSize() : sample.estimateTotal(this::trimRow) / keys.getRowCount();
     }
@@ -43,7 +45,7 @@ public final class ReusePayload {
 
     /** Estimates the plain payload's size from a sample of rows. Measuring it would read every row. */
     public long estimateRequiredBytes() {
-        return sharedColumns.length + Math.round((inlineRowSize - trimmer.getOverheadSize()) * keys.getRowCount());
+        return sharedSize + Math.round((inlineRowSize - trimmer.getOverheadSize()) * keys.getRowCount());
     }
 
     /** Like {@link #estimateRequiredBytes()}, but exact for {@code inlineRows}, so that an estimate never pays for their bytes. */
@@ -80,8 +82,8 @@ public final class ReusePayload {
         ByteBuffer buffer = target.asByteBuffer().order(LITTLE_ENDIAN);
         keys.writeDigest(buffer);
         buffer.putLong(journalPosition)
-                .putInt(sharedColumns.length)
-                .put(sharedColumns)
+                .putInt(sharedSize)
+                .put(rows.bytes, 0, sharedSize)
                 .put(Arrays.copyOf(inlineRows.toByteArray(), ReuseFormat.getBitSetSize(keys.getRowCount())));
         keys.writeHashes(inlineRows, buffer);
         for (int row = inlineRows.nextSetBit(0); row >= 0; row = inlineRows.nextSetBit(row + 1)) {
@@ -96,7 +98,7 @@ public final class ReusePayload {
 
     private long getEmptySize() {
         return (long) ReuseFormat.HEADER_SIZE
-                + sharedColumns.length
+                + sharedSize
                 + ReuseFormat.getBitSetSize(keys.getRowCount())
                 + keys.getRowCount() * (long) ReuseFormat.HASH_SIZE;
     }

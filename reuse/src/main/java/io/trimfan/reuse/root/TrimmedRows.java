@@ -4,7 +4,10 @@ import com.google.common.primitives.Ints;
 import io.trimfan.core.Bytes;
 import java.util.Arrays;
 
-/** The inline form of those rows of one projection that have been trimmed so far. Reusable; not thread-safe. */
+/**
+ * The user, context and pair columns of one projection, then the inline form of the rows that have been trimmed so far. It is reused
+ * for the next projection, and so stays in the CPU cache. Not thread-safe.
+ */
 final class TrimmedRows {
     private static final int MAX_RETAINED_SIZE = 4 << 20;
 
