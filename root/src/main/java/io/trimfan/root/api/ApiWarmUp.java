@@ -1,23 +1,18 @@
 package io.trimfan.root.api;
 
+import com.google.common.io.ByteStreams;
+import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.linecorp.armeria.client.BlockingWebClient;
-import com.linecorp.armeria.client.ClientFactory;
-import com.linecorp.armeria.client.Endpoint;
-import com.linecorp.armeria.client.WebClient;
-import com.linecorp.armeria.common.AggregatedHttpResponse;
-import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpStatus;
-import com.linecorp.armeria.common.RequestHeaders;
-import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
 import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
@@ -31,6 +26,12 @@ import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoringService;
 import io.trimfan.root.status.TrafficWindow;
 import io.trimfan.store.FeatureStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,72 +85,90 @@ public final class ApiWarmUp {
         ApiMethod method =
                 ApiServer.createScoreMethod(new ScoreHandler(service, accepting::get, registry, traffic, null, null));
         try (ClientPort port = new ClientPort(
-                LOOPBACK_ADDRESS,
-                null,
-                (builder, _) -> ApiServer.addMethodRoutes(
-                        builder, List.of(method), new Authorizer(credentials), registry, traffic))) {
-            ClientFactory factory = ClientFactory.builder()
-                    .workerGroup(1)
-                    .connectTimeout(CALL_TIMEOUT)
-                    .build();
-            try {
-                BlockingWebClient grpcClient = createClient(factory, SessionProtocol.H2C, port, credentials);
-                BlockingWebClient jsonClient = createClient(factory, SessionProtocol.H1C, port, credentials);
-                RequestHeaders grpcHeaders = RequestHeaders.builder(HttpMethod.POST, GrpcCodec.INSTANCE.getPath(method))
-                        .contentType(GrpcCodec.CONTENT_TYPE)
-                        .add(GrpcHeaderNames.GRPC_TIMEOUT, TimeUnit.MICROSECONDS.convert(CALL_TIMEOUT) + "u")
-                        .build();
-                HttpData refusedBody = HttpData.wrap(new byte[REFUSED_BODY_LENGTH]);
-                List<Call> calls = new ArrayList<>();
-                // The JSON codec has no vector code, so one query suffices to take it out of the interpreter.
-                byte[] jsonBody = ScoreRequests.toJson(queries.getFirst());
-                for (ScoreQuery query : queries) {
-                    if (calls.size() % CALLS_PER_JSON_CALL == 0) {
-                        calls.add(() -> checkScored(jsonClient.post(method.jsonPath(), jsonBody)));
-                    }
-                    HttpData grpcBody = GrpcCodec.frameMessage(ScoreRequests.toProtobuf(query));
-                    calls.add(() -> checkScored(grpcClient.execute(grpcHeaders, grpcBody)));
-                }
-                // Interpreted refusals would stall the admitted calls when overload begins.
-                runner.repeatCall(callCount / 2, CALLER_COUNT, _ -> {
-                    grpcClient.execute(grpcHeaders, refusedBody);
-                    return true;
-                });
-                accepting.set(true);
-                // Loads the classes of both protocols, even if the runner has reached a limit.
-                calls.subList(0, 2).forEach(Call::sendRequest);
-                runner.repeatCall(
-                        callCount,
-                        CALLER_COUNT,
-                        index -> calls.get(index % calls.size()).sendRequest());
-                runner.waitForCompiler(calls.get(1)::sendRequest);
-            } finally {
-                // Waiting would add the two-second quiet period of the client's event loop to the root's start.
-                var _ = factory.closeAsync();
+                        LOOPBACK_ADDRESS,
+                        null,
+                        (builder, _) -> ApiServer.addMethodRoutes(
+                                builder, List.of(method), new Authorizer(credentials), registry, traffic));
+                Closer closer = Closer.create()) {
+            List<WarmUpConnection> connections = new ArrayList<>();
+            while (connections.size() < CALLER_COUNT) {
+                connections.add(closer.register(
+                        new WarmUpConnection(LOOPBACK_ADDRESS.getHost(), port.getPort(), CALL_TIMEOUT)));
             }
+            String authority = LOOPBACK_ADDRESS.getHost() + ":" + port.getPort();
+            String authorization = Authorizer.BEARER_PREFIX + credentials.getToken(Role.SCORE);
+            Http2Headers grpcHeaders = createGrpcHeaders(method, authority, authorization);
+            URI jsonUri = URI.create("http://" + authority + method.jsonPath());
+            // The JSON codec has no vector code, so one query suffices to take it out of the interpreter.
+            byte[] jsonBody = ScoreRequests.toJson(queries.getFirst());
+            List<Call> calls = new ArrayList<>();
+            for (ScoreQuery query : queries) {
+                if (calls.size() % CALLS_PER_JSON_CALL == 0) {
+                    calls.add(() -> postJson(jsonUri, authorization, jsonBody));
+                }
+                WarmUpConnection connection = connections.get(calls.size() % CALLER_COUNT);
+                byte[] grpcBody =
+                        GrpcCodec.frameMessage(ScoreRequests.toProtobuf(query)).array();
+                calls.add(() -> checkScored(connection.sendRequest(grpcHeaders, grpcBody)));
+            }
+            // Interpreted refusals would stall the admitted calls when overload begins.
+            byte[] refusedBody = new byte[REFUSED_BODY_LENGTH];
+            runner.repeatCall(callCount / 2, CALLER_COUNT, index -> {
+                connections.get(index % CALLER_COUNT).sendRequest(grpcHeaders, refusedBody);
+                return true;
+            });
+            accepting.set(true);
+            // Loads the classes of both protocols, even if the runner has reached a limit.
+            calls.subList(0, 2).forEach(Call::sendRequest);
+            runner.repeatCall(
+                    callCount,
+                    CALLER_COUNT,
+                    index -> calls.get(index % calls.size()).sendRequest());
+            runner.waitForCompiler(calls.get(1)::sendRequest);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
-    private static BlockingWebClient createClient(
-            ClientFactory factory, SessionProtocol protocol, ClientPort port, Credentials credentials) {
-        return WebClient.builder(protocol, Endpoint.of("127.0.0.1", port.getPort()))
-                .factory(factory)
-                .setHeader(HttpHeaderNames.AUTHORIZATION, Authorizer.BEARER_PREFIX + credentials.getToken(Role.SCORE))
-                .writeTimeout(CALL_TIMEOUT)
-                .responseTimeout(CALL_TIMEOUT)
-                .build()
-                .blocking();
+    private static Http2Headers createGrpcHeaders(ApiMethod method, String authority, String authorization) {
+        return new DefaultHttp2Headers()
+                .method("POST")
+                .scheme("http")
+                .authority(authority)
+                .path(GrpcCodec.INSTANCE.getPath(method))
+                .add(HttpHeaderNames.AUTHORIZATION, authorization)
+                .add(HttpHeaderNames.CONTENT_TYPE, GrpcCodec.CONTENT_TYPE.toString())
+                .add(HttpHeaderNames.TE, "trailers")
+                .add(GrpcHeaderNames.GRPC_TIMEOUT, TimeUnit.MICROSECONDS.convert(CALL_TIMEOUT) + "u");
     }
 
     /** Returns false for a refused call, which is normal while a root is cold. Throws if the call failed. */
-    private static boolean checkScored(AggregatedHttpResponse response) {
-        boolean refused = response.status().equals(HttpStatus.TOO_MANY_REQUESTS)
-                || response.headers().containsInt(GrpcHeaderNames.GRPC_STATUS, Status.Code.RESOURCE_EXHAUSTED.value());
-        // A gRPC error has status 200 and no content.
-        if (!refused && (!response.status().isSuccess() || response.content().isEmpty())) {
-            throw new IllegalStateException(
-                    "a warm-up call failed: " + response.headers() + " " + response.contentUtf8());
+    private static boolean checkScored(Http2Headers response) {
+        int status = response.getInt(GrpcHeaderNames.GRPC_STATUS, Status.Code.UNKNOWN.value());
+        if (status != Status.Code.OK.value() && status != Status.Code.RESOURCE_EXHAUSTED.value()) {
+            throw new IllegalStateException("a warm-up call failed: " + response);
         }
-        return !refused;
+        return status == Status.Code.OK.value();
+    }
+
+    /** Calls over HTTP/1.1, and returns or throws like {@link #checkScored}. */
+    private static boolean postJson(URI uri, String authorization, byte[] body) {
+        try {
+            HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            connection.setReadTimeout((int) CALL_TIMEOUT.toMillis());
+            connection.setRequestProperty("Authorization", authorization);
+            // An idle connection would delay the closing of the port.
+            connection.setRequestProperty("Connection", "close");
+            connection.setRequestProperty("Content-Type", "application/json");
+            connection.setDoOutput(true);
+            connection.getOutputStream().write(body);
+            boolean refused = connection.getResponseCode() == HttpStatus.TOO_MANY_REQUESTS.code();
+            try (InputStream content = refused ? connection.getErrorStream() : connection.getInputStream()) {
+                ByteStreams.exhaust(content);
+            }
+            return !refused;
+        } catch (IOException e) {
+            throw new IllegalStateException("a warm-up call to " + uri.getPath() + " failed", e);
+        }
     }
 }

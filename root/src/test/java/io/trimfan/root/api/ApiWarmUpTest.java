@@ -1,6 +1,7 @@
 package io.trimfan.root.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Stopwatch;
 import io.trimfan.core.TrimfanException;
@@ -10,6 +11,7 @@ import io.trimfan.node.WarmUpRunner;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,34 @@ class ApiWarmUpTest {
                 .hasSizeGreaterThanOrEqualTo(CALL_COUNT)
                 .extracting(ScoreQuery::userId)
                 .containsOnly(5L);
+    }
+
+    @Test
+    void sendsAndReceivesMessagesOfSeveralFrames() {
+        long[] candidateIds = new Random(1).longs(4_000, 0, Long.MAX_VALUE).toArray();
+        List<ScoreQuery> queries = List.of(
+                QUERIES.getFirst(),
+                new ScoreQuery(7, candidateIds, InlineFeatures.NONE, TIMEOUT, List.of(), List.of()));
+
+        ApiWarmUp.warmUp(service, queries, CALL_COUNT, WarmUpRunner.start("test", TIMEOUT, TIMEOUT));
+
+        assertThat(service.queries)
+                .filteredOn(query -> query.userId() == 7)
+                .isNotEmpty()
+                .allSatisfy(query -> assertThat(query.candidateIds()).isEqualTo(candidateIds));
+    }
+
+    @Test
+    void failedGrpcCallEndsWarmUp() {
+        AtomicInteger receivedCount = new AtomicInteger();
+        // The first call is JSON.
+        service.responder = query -> receivedCount.incrementAndGet() == 1
+                ? CompletableFuture.completedFuture(FakeScoringService.createResult(query))
+                : CompletableFuture.failedFuture(new TrimfanException(Code.UNAVAILABLE, "injected"));
+
+        assertThatThrownBy(() ->
+                        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, WarmUpRunner.start("test", TIMEOUT, TIMEOUT)))
+                .hasMessageContainingAll("a warm-up call failed", "injected");
     }
 
     @Test
