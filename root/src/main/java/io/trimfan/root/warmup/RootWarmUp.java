@@ -55,13 +55,13 @@ public final class RootWarmUp {
     /** A root that starts must not load the store, or wait for it on every call. */
     private static final int FETCHES_PER_STORE_READ = 8;
 
-    /** Takes the code that runs per row or per partition past C2's threshold of 5,000 calls. */
-    private static final int ENGINE_CALL_COUNT = 1_000;
+    /** Takes the code that runs per row or per partition past C2's threshold, which is 2,000 calls on a root. */
+    private static final int ENGINE_CALL_COUNT = 500;
 
     private static final int ENGINE_CALLER_COUNT = 2;
 
     /** Takes the code that runs once per request past C1's threshold of 200 calls. C2 compiles it under real traffic. */
-    private static final int API_CALL_COUNT = 500;
+    private static final int API_CALL_COUNT = 400;
 
     private static final Duration MAX_CPU_TIME = Duration.ofSeconds(35);
 
