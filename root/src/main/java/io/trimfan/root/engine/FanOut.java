@@ -129,7 +129,10 @@ final class FanOut implements PartitionCall.Listener {
         }
         if (!finished) {
             lastSendNanos = getNanoTime();
-            worker.load().recordSends(lastSendNanos - startNanos);
+            worker.load()
+                    .recordSends(
+                            lastSendNanos - startNanos,
+                            callContext.frames().getSentBytes() / Math.max(1, calls.size()));
             context.metrics().recordStage(Stage.LAST_SEND, lastSendNanos - startNanos);
             scheduleCheck(HedgePolicy.MIN_DELAY_NANOS);
         }

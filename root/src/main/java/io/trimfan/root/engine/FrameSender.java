@@ -74,6 +74,10 @@ final class FrameSender {
         return new SentFrame(body.content(), body.payload().getSize(), sentNanos);
     }
 
+    long getSentBytes() {
+        return sentBytes;
+    }
+
     /** Records the totals of a fan-out that began at {@code startNanos}. */
     void recordTotals(long startNanos) {
         if (sentBytes > 0) {

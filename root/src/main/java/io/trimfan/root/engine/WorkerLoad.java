@@ -18,6 +18,12 @@ final class WorkerLoad {
     /** Spreads a burst also while the estimate is that of small requests, or of none. */
     private static final long MIN_WORK_NANOS = MILLISECONDS.toNanos(1);
 
+    /**
+     * Larger frames take several packets each, so sharing a connection saves none. Their fan-out would only delay the answers to the
+     * worker's earlier request.
+     */
+    private static final int MAX_PACKED_FRAME_BYTES = 128 << 10;
+
     private static final int SAMPLE_DIVISOR = 8;
 
     @GuardedBy("this")
@@ -25,6 +31,9 @@ final class WorkerLoad {
 
     @GuardedBy("this")
     private long meanSendNanos;
+
+    @GuardedBy("this")
+    private long meanFrameBytes;
 
     @GuardedBy("this")
     private long busyUntilNanos;
@@ -35,7 +44,8 @@ final class WorkerLoad {
 
     /** Adds a request unless it would wait for the work of earlier ones. */
     synchronized boolean tryAddRequest(long nowNanos) {
-        boolean available = requestCount == 0 || (requestCount < MAX_REQUEST_COUNT && nowNanos - busyUntilNanos >= 0);
+        int maxRequestCount = meanFrameBytes > MAX_PACKED_FRAME_BYTES ? 1 : MAX_REQUEST_COUNT;
+        boolean available = requestCount == 0 || (requestCount < maxRequestCount && nowNanos - busyUntilNanos >= 0);
         if (available) {
             addRequest(nowNanos);
         }
@@ -60,8 +70,9 @@ final class WorkerLoad {
         return requestCount;
     }
 
-    /** Records the time that one fan-out took to build and send its frames. */
-    synchronized void recordSends(long elapsedNanos) {
+    /** Records the time that one fan-out took to build and send its frames, and their mean size. */
+    synchronized void recordSends(long elapsedNanos, long frameBytes) {
+        meanFrameBytes += (frameBytes - meanFrameBytes) / SAMPLE_DIVISOR;
         meanSendNanos += (elapsedNanos - meanSendNanos) / SAMPLE_DIVISOR;
     }
 }

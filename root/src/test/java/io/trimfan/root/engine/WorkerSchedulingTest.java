@@ -20,11 +20,23 @@ class WorkerSchedulingTest {
     @Test
     void workerTakesRequestsWhileItsWorkOnThemDoesNotOverlap() {
         WorkerLoad load = new WorkerLoad(0);
-        IntStream.range(0, 100).forEach(_ -> load.recordSends(1_000_000));
+        IntStream.range(0, 100).forEach(_ -> load.recordSends(1_000_000, 25_000));
 
         assertThat(load.tryAddRequest(0)).isTrue();
         assertThat(load.tryAddRequest(1_500_000)).isFalse();
         assertThat(load.tryAddRequest(2_000_000)).isTrue();
+    }
+
+    @Test
+    void workerThatSendsLargeFramesTakesOneRequestAtATime() {
+        WorkerLoad load = new WorkerLoad(0);
+        IntStream.range(0, 100).forEach(_ -> load.recordSends(1_000_000, 250_000));
+
+        assertThat(load.tryAddRequest(0)).isTrue();
+        assertThat(load.tryAddRequest(5_000_000)).isFalse();
+
+        load.removeRequest();
+        assertThat(load.tryAddRequest(5_000_000)).isTrue();
     }
 
     @Test
