@@ -2,7 +2,6 @@ package io.trimfan.root.warmup;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.LeafEndpoint;
@@ -39,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,12 +137,12 @@ public final class RootWarmUp {
     }
 
     private static ClusterState startLeaves(EventLoops eventLoops, WarmUpData data) {
-        List<Signature> signatures = Stream.generate(data::generateSignature)
-                .limit(PARTITION_COUNT / 2)
+        List<Announcement> versions = IntStream.rangeClosed(1, PARTITION_COUNT / 2)
+                .mapToObj(versionId -> new Announcement(versionId, NAME, NAME, data.generateSignature()))
                 .toList();
-        Map<String, Announcement> announcements = new TreeMap<>();
+        Map<String, List<Announcement>> announcements = new TreeMap<>();
         for (int index = 0; index < PARTITION_COUNT; index++) {
-            announcements.put("p" + index, new Announcement(1, NAME, NAME, signatures.get(index % signatures.size())));
+            announcements.put("p" + index, index == 1 ? versions : List.of(versions.get(index % versions.size())));
         }
         int port = LinkServer.listen(
                 eventLoops, HostAndPort.fromParts("127.0.0.1", 0), null, () -> new WarmUpLeaf(announcements));

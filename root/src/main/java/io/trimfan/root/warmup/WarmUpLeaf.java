@@ -13,6 +13,7 @@ import io.trimfan.transport.Message.ScoreReply;
 import io.trimfan.transport.Message.ScoreRequest;
 import io.trimfan.transport.Message.Welcome;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +23,20 @@ final class WarmUpLeaf implements LinkListener {
     /** One in this many reuse payloads is answered with missing rows, and one in its square with a gap in the journal. */
     private static final int FAULT_INTERVAL = 50;
 
-    private final Map<String, Announcement> announcementByPartition;
+    /** A partition with several versions alternates between them, so that a real rollout deoptimizes no code. */
+    private static final int FRAMES_PER_VERSION = 20;
+
+    private final Map<String, List<Announcement>> versionsByPartition;
     private final SplittableRandom random = new SplittableRandom(1);
     private @Nullable Link link;
+    private List<Announcement> versions = List.of();
+    private int frameCount;
 
     /** One leaf in four caches nothing, so that the root falls back to plain frames. */
     private boolean cachesRows;
 
-    WarmUpLeaf(Map<String, Announcement> announcementByPartition) {
-        this.announcementByPartition = announcementByPartition;
+    WarmUpLeaf(Map<String, List<Announcement>> versionsByPartition) {
+        this.versionsByPartition = versionsByPartition;
     }
 
     @Override
@@ -45,10 +51,15 @@ final class WarmUpLeaf implements LinkListener {
             case Hello hello -> {
                 cachesRows = hello.leaf().partition().hashCode() % 4 != 0;
                 root.send(new Welcome(hello.maxProtocolVersion(), hello.leaf()));
-                root.send(
-                        requireNonNull(announcementByPartition.get(hello.leaf().partition())));
+                versions = requireNonNull(versionsByPartition.get(hello.leaf().partition()));
+                root.send(versions.getFirst());
             }
-            case ScoreRequest request -> root.send(answerRequest(request));
+            case ScoreRequest request -> {
+                root.send(answerRequest(request));
+                if (versions.size() > 1 && ++frameCount % FRAMES_PER_VERSION == 0) {
+                    root.send(versions.get(frameCount / FRAMES_PER_VERSION % versions.size()));
+                }
+            }
             case Message.Acknowledgement _ -> {}
             default -> root.send(message);
         }
@@ -64,7 +75,8 @@ final class WarmUpLeaf implements LinkListener {
             boolean gap = position == ReuseFormat.NO_POSITION || random.nextInt(FAULT_INTERVAL * FAULT_INTERVAL) == 0;
             long[] changes = random.longs(random.nextInt(8), -ReuseFormat.HASH_MASK, ReuseFormat.HASH_MASK)
                     .toArray();
-            report = new CacheReport(gap ? 0 : position, changes, 0, cachesRows);
+            CacheReport baseReport = versions.size() > 1 ? new CacheReport(0, changes, 0, cachesRows) : null;
+            report = new CacheReport(gap ? 0 : position, changes, 0, cachesRows, baseReport);
             if (random.nextInt(FAULT_INTERVAL) == 0) {
                 return new Message.MissingRows(request.requestId(), BitSet.valueOf(new long[] {1}), report);
             }
