@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.row.Row;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +26,16 @@ final class SlabRing {
     private static final int HEADER_SIZE = 16;
     private static final int SIZE_OFFSET = 8;
 
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Slab(int sequence, byte[] bytes, long openedNanos) {
-        /** Returns the entity ID of each row. */
+    /**
+     * One array of the ring.
+     *
+     * @param content is cleared when the slab is dropped. This record is in the old generation by then, and even as garbage it would
+     *     keep a young collection from freeing the array.
+     */
+    record Slab(int sequence, AtomicReference<byte @Nullable []> content, long openedNanos) {
+        /** Returns the entity ID of each row of a slab that has not been dropped. */
         long[] listIds() {
+            byte[] bytes = requireNonNull(content.get());
             long[] ids = new long[64];
             int count = 0;
             for (int offset = 0; offset < bytes.length - HEADER_SIZE; count++) {
@@ -60,7 +67,7 @@ final class SlabRing {
     /** Returns null if the slab has been dropped. */
     byte @Nullable [] findBytes(int slabSequence) {
         Slab slab = slabs.getAcquire(getIndex(slabSequence));
-        return slab != null && slab.sequence == slabSequence ? slab.bytes : null;
+        return slab != null && slab.sequence == slabSequence ? slab.content.get() : null;
     }
 
     int getSlabSize() {
@@ -80,13 +87,14 @@ final class SlabRing {
     @Nullable
     Slab openSlab(long nowNanos) {
         sequence++;
-        slabs.set(getIndex(sequence), new Slab(sequence, new byte[slabSize], nowNanos));
+        slabs.set(getIndex(sequence), new Slab(sequence, new AtomicReference<>(new byte[slabSize]), nowNanos));
         writeOffset = 0;
         return slabs.get(getIndex(sequence - slabCount));
     }
 
     void dropSlab(Slab slab) {
         slabs.set(getIndex(slab.sequence), null);
+        slab.content.set(null);
     }
 
     /** Copies a row whose {@link #getOccupiedSize} is at most {@link #getFreeSize}, and returns its offset. */
