@@ -15,7 +15,7 @@ import java.util.List;
  * the plain payload of the signature's user, context and pair features
  * one bit per row, set if the row is inline
  * the hash of each row that is not inline
- * each inline row: entity ID, revision, and for each candidate group an int32 size and a packed group
+ * each inline row: its key, and for each candidate group an int32 size and a packed group
  * optionally a delta, since protocol version 4
  * </pre>
  *
@@ -42,7 +42,7 @@ public final class ReuseFormat {
 
     public static final long HASH_MASK = (1L << (HASH_SIZE * Byte.SIZE)) - 1;
 
-    /** An entity ID and a revision. */
+    /** Two words, which are opaque to a leaf. Their names, entity ID and revision, are from {@code KeySource.REVISIONS}. */
     public static final int KEY_SIZE = 2 * Long.BYTES;
 
     /** The revision of a row that has cold-start values. It is always inline, and never cached. */

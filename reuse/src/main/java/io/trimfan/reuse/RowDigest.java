@@ -9,13 +9,13 @@ import java.util.Arrays;
 public final class RowDigest {
     public static final int SIZE = 16;
 
-    private final MessageDigest sha256;
+    private final MessageDigest sha256 = createSha256();
     private byte[] keys = new byte[0];
     private int rowCount;
 
-    public RowDigest() {
+    public static MessageDigest createSha256() {
         try {
-            sha256 = MessageDigest.getInstance("SHA-256");
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }

@@ -9,13 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.trimfan.reuse.leaf.TrimmedRowCache;
 import io.trimfan.reuse.root.CacheMirror;
 import io.trimfan.reuse.root.CacheMirrors;
+import io.trimfan.reuse.root.ContentKeys;
+import io.trimfan.reuse.root.RowFilter;
 import io.trimfan.reuse.root.RowKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.AutoClose;
@@ -149,30 +150,21 @@ class CacheMirrorTest {
     }
 
     @Test
-    void valuesAreNeededUntilEveryActiveLeafHoldsTheRow() {
-        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
-                .isTrue();
+    void valuesAreNeededUntilEveryLeafOfTheFilterHoldsTheRow() {
+        ContentKeys keys = new ContentKeys(1 << 20);
+        root.keySourceFactory = keys::createSource;
+        assertThat(root.mirrors.findMirror("p0", "leaf", SIGNATURE)).isNull();
+        RowFilter filter = root.mirrors.createFilter(keys);
+        filter.addMirror(root.getMirror(SIGNATURE), SIGNATURE);
+        assertThat(filter.isRowNeeded(3, 1)).isTrue();
+
         root.sendUnknownRows(createRange(0, 10), SIGNATURE).applyAnswer();
-        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
-                .isFalse();
-        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 2))
-                .isTrue();
+        CacheMirror coldMirror = root.mirrors.getMirror("p0", "cold-leaf", SIGNATURE, 0);
+        assertThat(filter.isRowNeeded(3, 1)).isFalse();
+        assertThat(filter.isRowNeeded(3, 2)).isTrue();
 
-        root.mirrors.getMirror("p1", "other-leaf", SIGNATURE, 0);
-        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
-                .isFalse();
-        assertThat(root.mirrors.createFilter(List.of("p0", "p1"), Set.of()).isRowNeeded(3, 1))
-                .isTrue();
-
-        root.mirrors.getMirror("p0", "cold-leaf", SIGNATURE, 0);
-        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
-                .isTrue();
-        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of("cold-leaf")).isRowNeeded(3, 1))
-                .isFalse();
-
-        root.mirrors.getMirror("p0", "leaf", SIGNATURE, SECONDS.toNanos(5));
-        assertThat(root.mirrors.createFilter(List.of("p0"), Set.of()).isRowNeeded(3, 1))
-                .isFalse();
+        filter.addMirror(coldMirror, SIGNATURE);
+        assertThat(filter.isRowNeeded(3, 1)).isTrue();
     }
 
     @Test

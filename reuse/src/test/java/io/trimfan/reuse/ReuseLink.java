@@ -16,6 +16,7 @@ import io.trimfan.reuse.leaf.TrimmedRowCache;
 import io.trimfan.reuse.root.CacheMirror;
 import io.trimfan.reuse.root.CacheMirrors;
 import io.trimfan.reuse.root.DeltaWriter;
+import io.trimfan.reuse.root.KeySource;
 import io.trimfan.reuse.root.ReuseEncoder;
 import io.trimfan.reuse.root.ReusePayload;
 import io.trimfan.reuse.root.RowDelta;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** One root thread connected to one leaf thread. */
 final class ReuseLink {
@@ -32,6 +34,9 @@ final class ReuseLink {
 
     final ReuseDecoder decoder;
     final CacheMirrors mirrors;
+    /** Returns the keys of each frame. */
+    Supplier<KeySource> keySourceFactory = () -> KeySource.REVISIONS;
+
     private final Projector projector = new Projector();
     private final ReuseEncoder encoder = new ReuseEncoder();
 
@@ -74,7 +79,7 @@ final class ReuseLink {
     }
 
     ReusePayload preparePayload(FeatureSnapshot snapshot, Signature signature) {
-        return encoder.preparePayload(projector.project(snapshot, signature));
+        return encoder.preparePayload(projector.project(snapshot, signature), keySourceFactory.get());
     }
 
     BitSet findUnknownRows(FeatureSnapshot snapshot, Signature signature) {

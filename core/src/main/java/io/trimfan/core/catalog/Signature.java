@@ -30,6 +30,7 @@ public final class Signature {
     private final List<Feature> features;
     private final Map<String, Integer> indexByName = new HashMap<>();
     private final Set<Scope> scopes = EnumSet.noneOf(Scope.class);
+    private final List<String> candidateGroupNames;
     private final SignatureId id;
 
     private Signature(List<Feature> features) {
@@ -40,6 +41,11 @@ public final class Signature {
                 throw invalidArgument("feature '%s' has two different definitions", feature.name());
             }
         }
+        candidateGroupNames = features.stream()
+                .filter(feature -> feature.scope() == Scope.CANDIDATE)
+                .map(Feature::group)
+                .distinct()
+                .toList();
         id = computeId(features);
     }
 
@@ -65,6 +71,11 @@ public final class Signature {
 
     public List<Feature> getFeaturesExcept(Scope scope) {
         return features.stream().filter(feature -> feature.scope() != scope).toList();
+    }
+
+    /** Returns the names of the candidate groups that this signature reads, in canonical order. */
+    public List<String> getCandidateGroupNames() {
+        return candidateGroupNames;
     }
 
     /** Returns a new list of this signature's part of each group, in canonical order. */

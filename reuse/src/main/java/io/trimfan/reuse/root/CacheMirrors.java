@@ -14,14 +14,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** The mirrors of all leaves of one root, which share a {@link RowDirectory}. Thread-safe. See journal/row-reuse.md. */
 public final class CacheMirrors {
-    /** A request fetches the values of every row that a mirror of its partitions used within this time lacks. */
+    /** A leaf counts as getting requests for this long after a frame. */
     private static final long ACTIVE_NANOS = SECONDS.toNanos(3);
 
     /** How long a mirror remains for a rollback, and as the base of a newer one, unless its bit is needed. */
@@ -35,17 +35,8 @@ public final class CacheMirrors {
 
     private record Key(String partition, String leafId, Signature signature) {}
 
-    private record ActiveMirror(String leafId, int bit) {}
-
-    /** Tells which rows some leaves may lack. */
-    public interface RowFilter {
-        boolean isRowNeeded(long entityId, long revision);
-    }
-
     private final RowDirectory directory;
     private final Map<Key, CacheMirror> mirrors = new ConcurrentHashMap<>();
-
-    private volatile Map<String, List<ActiveMirror>> activeMirrorsByPartition = Map.of();
 
     // The lock guards the fields below. A bit is free, then in use, then released, then being swept, then free again.
     private final Lock lock = new ReentrantLock();
@@ -77,29 +68,15 @@ public final class CacheMirrors {
         }
     }
 
-    /**
-     * Selects the rows that any leaf of {@code partitions} that is getting requests may lack, so a hedge has its rows too.
-     *
-     * @param avoidedLeafIds the leaves that the request does not intend to use
-     */
-    public RowFilter createFilter(List<String> partitions, Set<String> avoidedLeafIds) {
-        Map<String, List<ActiveMirror>> mirrorsByPartition = activeMirrorsByPartition;
-        BitSet bits = new BitSet(RowDirectory.BIT_COUNT);
-        for (String partition : partitions) {
-            for (ActiveMirror mirror : mirrorsByPartition.getOrDefault(partition, List.of())) {
-                if (avoidedLeafIds.contains(mirror.leafId)) {
-                    continue;
-                }
-                if (mirror.bit == CacheMirror.NO_BIT) {
-                    return (_, _) -> true;
-                }
-                bits.set(mirror.bit);
-            }
-        }
-        long[] mask = toMask(bits);
-        return bits.isEmpty()
-                ? (_, _) -> true
-                : (entityId, revision) -> !directory.hasAllBits(ReuseFormat.hashKey(entityId, revision), mask);
+    /** Returns null unless the root knows something of the leaf's cache. Does not count as a use. */
+    public @Nullable CacheMirror findMirror(String partition, String leafId, Signature signature) {
+        CacheMirror mirror = mirrors.get(new Key(partition, leafId, signature));
+        return mirror == null || mirror.isRetired() || mirror.getBit() == CacheMirror.NO_BIT ? null : mirror;
+    }
+
+    /** Returns a filter without mirrors. */
+    public RowFilter createFilter(ContentKeys keys) {
+        return new RowFilter(directory, keys);
     }
 
     /** Does a bounded share of releasing idle mirrors and of clearing their bits. Call it once per request. */
@@ -133,7 +110,6 @@ public final class CacheMirrors {
         if (inactive) {
             mirror.selectBase(List.copyOf(Maps.filterKeys(mirrors, other -> other.leafId.equals(key.leafId))
                     .values()));
-            updateActiveMirrors(nowNanos);
         }
         return mirror;
     }
@@ -162,7 +138,6 @@ public final class CacheMirrors {
                 mirrors.remove(key);
             }
         }
-        updateActiveMirrors(nowNanos);
     }
 
     private void releaseMirror(CacheMirror mirror) {
@@ -170,18 +145,6 @@ public final class CacheMirrors {
         if (mirror.getBit() != CacheMirror.NO_BIT) {
             releasedBits.set(mirror.getBit());
         }
-    }
-
-    private void updateActiveMirrors(long nowNanos) {
-        Map<String, List<ActiveMirror>> mirrorsByPartition = new HashMap<>();
-        mirrors.forEach((key, mirror) -> {
-            if (isActive(mirror, nowNanos)) {
-                mirrorsByPartition
-                        .computeIfAbsent(key.partition, _ -> new ArrayList<>())
-                        .add(new ActiveMirror(key.leafId, mirror.getBit()));
-            }
-        });
-        activeMirrorsByPartition = mirrorsByPartition;
     }
 
     private void sweepDirectory() {
@@ -200,7 +163,7 @@ public final class CacheMirrors {
         }
     }
 
-    private static boolean isActive(CacheMirror mirror, long nowNanos) {
+    public static boolean isActive(CacheMirror mirror, long nowNanos) {
         return nowNanos - mirror.lastUseNanos < ACTIVE_NANOS;
     }
 

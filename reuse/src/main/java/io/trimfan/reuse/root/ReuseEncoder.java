@@ -6,6 +6,7 @@ import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
 import io.trimfan.reuse.ReuseFormat;
 import io.trimfan.reuse.RowDigest;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReuseEncoder {
     private static final int MAX_SIGNATURE_COUNT = 512;
 
-    private record KeyedRows(Projection projection, BitSet coldStartCandidates, RowKeys keys, RowSample sample) {}
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record KeyedRows(
+            Projection projection, long[] candidateKeys, BitSet coldStartCandidates, RowKeys keys, RowSample sample) {}
 
     private final LruCache<Signature, RowTrimmer> trimmers = new LruCache<>(MAX_SIGNATURE_COUNT, RowTrimmer::new);
     private final RowDigest digest = new RowDigest();
@@ -24,11 +27,16 @@ public final class ReuseEncoder {
     private @Nullable KeyedRows latestKeys;
     private @Nullable ReusePayload latestPayload;
 
+    /** Like {@link #preparePayload(Projection, KeySource)}, with {@link KeySource#REVISIONS}. */
+    public @Nullable ReusePayload preparePayload(Projection projection) {
+        return preparePayload(projection, KeySource.REVISIONS);
+    }
+
     /**
      * Returns the reuse form of {@code projection}, which is valid until a call with another projection. Returns null if nothing
      * can be reused: there are no rows, no candidate feature is read, or the caller has replaced one.
      */
-    public @Nullable ReusePayload preparePayload(Projection projection) {
+    public @Nullable ReusePayload preparePayload(Projection projection, KeySource keySource) {
         if (latestPayload != null && latestPayload.getProjection().equals(projection)) {
             return latestPayload;
         }
@@ -38,7 +46,7 @@ public final class ReuseEncoder {
                 || !projection.readsStoredCandidates()) {
             return null;
         }
-        KeyedRows rows = getKeyedRows(projection);
+        KeyedRows rows = getKeyedRows(projection, keySource);
         latestPayload = new ReusePayload(projection, rows.keys, rows.sample, trimmer, trimmedRows);
         return latestPayload;
     }
@@ -62,23 +70,28 @@ public final class ReuseEncoder {
         deltaRows.releaseExcess();
     }
 
-    private KeyedRows getKeyedRows(Projection projection) {
+    private KeyedRows getKeyedRows(Projection projection, KeySource keySource) {
         FeatureSnapshot snapshot = projection.getSnapshot();
         BitSet coldStart = snapshot.findColdStartCandidates(List.of(projection.getSignature()));
+        long[] candidateKeys = keySource.getKeys(snapshot.candidates(), projection.getSignature());
         if (latestKeys == null
+                || !Arrays.equals(latestKeys.candidateKeys, candidateKeys)
                 || !latestKeys.projection.hasSameRows(projection)
                 || !latestKeys.coldStartCandidates.equals(coldStart)) {
-            long[] ids = new long[projection.getRowCount()];
-            long[] revisions = new long[ids.length];
-            for (int row = 0; row < ids.length; row++) {
+            long[] firstWords = new long[projection.getRowCount()];
+            long[] secondWords = new long[firstWords.length];
+            for (int row = 0; row < firstWords.length; row++) {
                 int candidate = projection.getCandidateIndex(row);
-                ids[row] = snapshot.candidates().ids()[candidate];
-                revisions[row] = coldStart.get(candidate)
-                        ? ReuseFormat.NO_REVISION
-                        : snapshot.candidates().getRevision(candidate);
+                firstWords[row] = candidateKeys[2 * candidate];
+                secondWords[row] =
+                        coldStart.get(candidate) ? ReuseFormat.NO_REVISION : candidateKeys[2 * candidate + 1];
             }
             latestKeys = new KeyedRows(
-                    projection, coldStart, new RowKeys(ids, revisions, digest), new RowSample(projection));
+                    projection,
+                    candidateKeys,
+                    coldStart,
+                    new RowKeys(firstWords, secondWords, digest),
+                    new RowSample(projection));
         }
         return latestKeys;
     }

@@ -3,7 +3,6 @@ package io.trimfan.reuse.root;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.trimfan.core.column.PayloadColumns;
-import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
 import io.trimfan.reuse.ReuseFormat;
 import java.lang.foreign.MemorySegment;
@@ -110,13 +109,11 @@ public final class ReusePayload {
     /** Trims a row unless that has been done, and returns its size. */
     private int trimRow(int row) {
         if (rows.sizes[row] == 0) {
-            int candidate = projection.getCandidateIndex(row);
-            FeatureSnapshot snapshot = projection.getSnapshot();
-            long revision = keys.getUncacheableRows().get(row)
-                    ? ReuseFormat.NO_REVISION
-                    : snapshot.candidates().getRevision(candidate);
             rows.offsets[row] = rows.end;
-            trimmer.trimRow(snapshot, candidate, revision, rows);
+            rows.reserveBytes(ReuseFormat.KEY_SIZE);
+            keys.writeKey(row, rows.bytes, rows.end);
+            rows.end += ReuseFormat.KEY_SIZE;
+            trimmer.trimRow(projection.getSnapshot(), projection.getCandidateIndex(row), rows);
             rows.sizes[row] = rows.end - rows.offsets[row];
         }
         return rows.sizes[row];

@@ -7,24 +7,28 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The hashes and the digest of a payload's rows. Signatures that score the same candidates share them. Not thread-safe. */
+/** The hashes and the digest of a payload's rows. Signatures with the same candidates and groups share them. Not thread-safe. */
 public final class RowKeys {
+    private final long[] firstWords;
+    private final long[] secondWords;
     private final long[] hashes;
     private final byte[] packedHashes;
     private final byte[] digest;
     private final BitSet uncacheableRows = new BitSet(0);
     private long @Nullable [][] holders;
 
-    /** {@code revisions} has {@link ReuseFormat#NO_REVISION} for each row that has cold-start values. */
-    public RowKeys(long[] entityIds, long[] revisions, RowDigest rowDigest) {
-        hashes = new long[entityIds.length];
+    /** Takes ownership of the two words of each row's {@linkplain KeySource key}. */
+    public RowKeys(long[] firstWords, long[] secondWords, RowDigest rowDigest) {
+        this.firstWords = firstWords;
+        this.secondWords = secondWords;
+        hashes = new long[firstWords.length];
         packedHashes = new byte[hashes.length * ReuseFormat.HASH_SIZE + Long.BYTES];
         rowDigest.reset(hashes.length);
         for (int row = 0; row < hashes.length; row++) {
-            hashes[row] = ReuseFormat.hashKey(entityIds[row], revisions[row]);
+            hashes[row] = ReuseFormat.hashKey(firstWords[row], secondWords[row]);
             Bytes.setLong(packedHashes, row * ReuseFormat.HASH_SIZE, hashes[row]);
-            rowDigest.setKey(row, entityIds[row], revisions[row]);
-            if (revisions[row] == ReuseFormat.NO_REVISION) {
+            rowDigest.setKey(row, firstWords[row], secondWords[row]);
+            if (secondWords[row] == ReuseFormat.NO_REVISION) {
                 uncacheableRows.set(row);
             }
         }
@@ -50,6 +54,11 @@ public final class RowKeys {
             holders = directory.findHolders(hashes);
         }
         return holders;
+    }
+
+    void writeKey(int row, byte[] target, int offset) {
+        Bytes.setLong(target, offset, firstWords[row]);
+        Bytes.setLong(target, offset + Long.BYTES, secondWords[row]);
     }
 
     void writeDigest(ByteBuffer target) {

@@ -51,12 +51,8 @@ final class RowTrimmer {
         return overheadSize;
     }
 
-    /** Appends the inline form of a candidate that has every feature of the signature. */
-    void trimRow(FeatureSnapshot snapshot, int candidate, long revision, TrimmedRows output) {
-        output.reserveBytes(ReuseFormat.KEY_SIZE);
-        Bytes.setLong(output.bytes, output.end, snapshot.candidates().ids()[candidate]);
-        Bytes.setLong(output.bytes, output.end + Long.BYTES, revision);
-        output.end += ReuseFormat.KEY_SIZE;
+    /** Appends the inline groups of a candidate that has every feature of the signature. */
+    void trimRow(FeatureSnapshot snapshot, int candidate, TrimmedRows output) {
         trimGroups(snapshot, candidate, Integer.BYTES, output);
     }
 

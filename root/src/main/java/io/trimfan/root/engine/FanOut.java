@@ -63,7 +63,7 @@ final class FanOut implements PartitionCall.Listener {
         this.worker = worker;
         this.input = input;
         this.listener = listener;
-        payloads = new PayloadFactory(worker, snapshot);
+        payloads = new PayloadFactory(worker, snapshot, context.transfers().createKeySource());
         callContext = new CallContext(
                 context,
                 worker.scheduler(),

@@ -23,7 +23,7 @@ final class FanOutBatcher {
     /** A fan-out that is ready to start. */
     interface Member {
         /** Selects the leaves, and returns what sends their frames. Neither throws. */
-        Runnable planSends(long replicaSeed);
+        Runnable planSends();
     }
 
     private final Scheduler scheduler;
@@ -32,6 +32,7 @@ final class FanOutBatcher {
     private final long intervalNanos;
     private final List<Member> members = new ArrayList<>();
     private long nextBatchNanos;
+    private long replicaSeed;
 
     FanOutBatcher(Scheduler scheduler, Connector connector, RandomGenerator random, long intervalNanos) {
         this.scheduler = scheduler;
@@ -39,6 +40,11 @@ final class FanOutBatcher {
         this.random = random;
         this.intervalNanos = intervalNanos;
         nextBatchNanos = scheduler.getNanoTime();
+    }
+
+    /** Returns the random part of a request's choice of leaves. Requests that start between the same two batches share it. */
+    long drawReplicaSeed() {
+        return intervalNanos == 0 ? random.nextLong() : replicaSeed;
     }
 
     void addMember(Member member) {
@@ -55,12 +61,11 @@ final class FanOutBatcher {
 
     private void startBatch() {
         nextBatchNanos = scheduler.getNanoTime() + intervalNanos;
+        replicaSeed = intervalNanos == 0 ? 0 : random.nextLong();
         // All members select before any sends, so that they see the same load and select the same leaves.
-        long replicaSeed = random.nextLong();
         List<Member> batch = List.copyOf(members);
         members.clear();
-        List<Runnable> sends =
-                batch.stream().map(member -> member.planSends(replicaSeed)).toList();
+        List<Runnable> sends = batch.stream().map(Member::planSends).toList();
         connector.deferWrites(() -> sends.subList(0, sends.size() - 1).forEach(Runnable::run), sends.getLast());
     }
 }

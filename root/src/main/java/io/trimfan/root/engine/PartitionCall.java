@@ -249,19 +249,13 @@ final class PartitionCall implements Attempt.Listener {
         attempt.start(startNanos);
     }
 
-    /** If no untried replica has loaded the user's version, the active version's scores are better than none. */
     private @Nullable LeafConnection findConnection(long nowNanos) {
-        long seed = context.input().replicaSeed();
-        LeafConnection connection = target.getUserVersion() == null
-                ? null
-                : replicas.selectConnection(
-                        candidate -> isEligible(candidate) && target.hasUserVersion(candidate),
-                        context.input().avoidedLeafIds(),
-                        seed,
-                        nowNanos);
-        return connection != null
-                ? connection
-                : replicas.selectConnection(this::isEligible, context.input().avoidedLeafIds(), seed, nowNanos);
+        return target.selectConnection(
+                replicas,
+                this::isEligible,
+                context.input().avoidedLeafIds(),
+                context.input().replicaSeed(),
+                nowNanos);
     }
 
     /** A reuse frame's bytes were reserved when it was selected. */

@@ -7,12 +7,15 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.root.canary.CanaryAssignment;
 import io.trimfan.root.replica.LeafConnection;
+import io.trimfan.root.replica.ReplicaSet;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.transport.Message.Announcement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +55,20 @@ record PartitionTarget(
         return canaryVersion != null && canaryVersion.version().equals(getUserVersion())
                 ? canaryVersion
                 : connection.getDefaultVersion();
+    }
+
+    /** If no replica that {@code filter} accepts has loaded the user's version, the active version's scores are better than none. */
+    @Nullable
+    LeafConnection selectConnection(
+            ReplicaSet replicas,
+            Predicate<LeafConnection> filter,
+            Set<String> avoidedLeafIds,
+            long seed,
+            long nowNanos) {
+        LeafConnection connection = getUserVersion() == null
+                ? null
+                : replicas.selectConnection(filter.and(this::hasUserVersion), avoidedLeafIds, seed, nowNanos);
+        return connection != null ? connection : replicas.selectConnection(filter, avoidedLeafIds, seed, nowNanos);
     }
 
     boolean isShadow() {

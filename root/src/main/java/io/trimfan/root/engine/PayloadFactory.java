@@ -4,6 +4,7 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
 import io.trimfan.reuse.root.DeltaWriter;
+import io.trimfan.reuse.root.KeySource;
 import io.trimfan.reuse.root.ReusePayload;
 import io.trimfan.reuse.root.RowDelta;
 import io.trimfan.reuse.root.SentRows;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PayloadFactory {
     private final Worker worker;
+    private final KeySource keySource;
     private final Map<Signature, PayloadContent> columnContents = new HashMap<>();
     private FeatureSnapshot snapshot;
     private @Nullable Payload latestPayload;
@@ -26,8 +28,9 @@ final class PayloadFactory {
     /** The signature of {@code latestPayload}, if that holds columns. */
     private @Nullable Signature latestSignature;
 
-    PayloadFactory(Worker worker, FeatureSnapshot snapshot) {
+    PayloadFactory(Worker worker, FeatureSnapshot snapshot, KeySource keySource) {
         this.worker = worker;
+        this.keySource = keySource;
         this.snapshot = snapshot;
     }
 
@@ -70,7 +73,7 @@ final class PayloadFactory {
     /** Returns null if no row can be reused. The result is valid until the worker projects anything else. */
     @Nullable
     ReusePayload findReusePayload(Signature signature) {
-        return worker.reuseEncoder().preparePayload(projectSnapshot(signature));
+        return worker.reuseEncoder().preparePayload(projectSnapshot(signature), keySource);
     }
 
     Payload buildColumns(Signature signature) {

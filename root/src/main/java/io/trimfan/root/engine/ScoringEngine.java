@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A root without its client API. Time, threads, the network and the store are all supplied by the caller. */
 public final class ScoringEngine implements ScoringService {
-    /** The share of the cache's memory that records which leaves hold each row. */
-    private static final int MIRROR_DIVISOR = 8;
+    /** The share of the cache's memory that records each row's key, and which leaves hold it. */
+    private static final int MIRROR_DIVISOR = 4;
 
     private final EngineContext context;
     private final BooleanSupplier registryConnected;

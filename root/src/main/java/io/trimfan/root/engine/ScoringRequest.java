@@ -3,6 +3,7 @@ package io.trimfan.root.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Lists;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.admission.RequestPermit;
@@ -11,6 +12,7 @@ import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.metrics.Stage;
+import io.trimfan.root.replica.ReplicaSet;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.util.HashSet;
@@ -39,6 +41,7 @@ final class ScoringRequest implements FanOut.Listener {
     private final Set<String> routedPartitions = new HashSet<>();
     private List<PartitionTarget> targets = List.of();
     private long requestId;
+    private long replicaSeed;
     private @Nullable FanOutInput input;
     private long fetchNanos;
     private @Nullable String fetchError;
@@ -78,6 +81,7 @@ final class ScoringRequest implements FanOut.Listener {
                 targets,
                 context.view().getCanaries().assignRequest(query.userId(), requestId),
                 context.view().getTopology());
+        replicaSeed = worker.batcher().drawReplicaSeed();
         fetchNanos = getNanoTime();
         selectAvoidedLeaves();
         fetchSnapshot();
@@ -96,6 +100,15 @@ final class ScoringRequest implements FanOut.Listener {
         }
     }
 
+    /** The fan-out selects again with the same seed, so it differs only if the load or health of a leaf changes during the fetch. */
+    private TransferPolicy.Route selectRoute(PartitionTarget target, long nowNanos) {
+        ReplicaSet replicas = worker.connections().getReplicaSet(target.partition());
+        return new TransferPolicy.Route(
+                target,
+                target.selectConnection(replicas, _ -> true, avoidedLeafIds, replicaSeed, nowNanos),
+                replicas.listServingConnections());
+    }
+
     private void fetchSnapshot() {
         long startNanos = getNanoTime();
         RequiredGroups groups = context.view().getRequiredGroups();
@@ -108,7 +121,11 @@ final class ScoringRequest implements FanOut.Listener {
                 : restartCount > 0
                         ? ValueDemand.ALWAYS
                         : context.transfers()
-                                .predictDemand(targets, avoidedLeafIds, query.candidateIds().length, startNanos);
+                                .predictDemand(
+                                        Lists.transform(targets, target -> selectRoute(target, startNanos)),
+                                        avoidedLeafIds,
+                                        query.candidateIds().length,
+                                        startNanos);
         RowCache.RequestLookup lookup =
                 context.rowCache().lookUpRequest(query.userId(), query.candidateIds(), groups, demand, startNanos);
         RowLookup user = lookup.user();
@@ -146,7 +163,7 @@ final class ScoringRequest implements FanOut.Listener {
     private void startFanOut(FetchedRows user, FetchedRows candidates, RequiredGroups groups) {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
-        worker.batcher().addMember(replicaSeed -> {
+        worker.batcher().addMember(() -> {
             input = new FanOutInput(
                     requestId,
                     groups,

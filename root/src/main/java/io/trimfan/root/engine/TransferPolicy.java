@@ -3,24 +3,30 @@ package io.trimfan.root.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.reuse.root.CacheMirror;
 import io.trimfan.reuse.root.CacheMirrors;
+import io.trimfan.reuse.root.ContentKeys;
+import io.trimfan.reuse.root.KeySource;
 import io.trimfan.reuse.root.ReusePayload;
 import io.trimfan.reuse.root.RowDelta;
+import io.trimfan.reuse.root.RowFilter;
 import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.replica.ByteBudget;
 import io.trimfan.root.replica.ClusterView;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.transport.Frame;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a frame is plain or reuses rows, and which rows it has inline. Thread-safe. See journal/row-reuse.md. */
@@ -40,7 +46,7 @@ final class TransferPolicy {
     private static final int PROBE_COST_FACTOR = 3;
 
     /**
-     * How long the requests for a partition fetch the values of all their rows after a frame of more than half the required bytes. A request that
+     * How long the requests for a leaf and signature fetch the values of all their rows after a frame of more than half the required bytes. A request that
      * fetches fewer may have to start again, and sending such a frame twice would exceed the byte bound.
      */
     private static final long FULL_FETCH_PERIOD_NANOS = SECONDS.toNanos(1);
@@ -48,36 +54,82 @@ final class TransferPolicy {
     /** A root's start, which is not steady state, lasts for this many requests. */
     private static final int START_REQUEST_COUNT = 32;
 
-    private record LargeFrame(String partition, long sentNanos) {}
+    /** The leaf that a request intends to ask for {@code target}, if any, among the partition's serving {@code connections}. */
+    record Route(PartitionTarget target, @Nullable LeafConnection selected, List<LeafConnection> connections) {}
+
+    private record Recipient(String leafId, SignatureId signatureId) {}
 
     private final AtomicLong requestCount = new AtomicLong();
     private final EngineSettings settings;
     private final ClusterView view;
     private final CacheMirrors mirrors;
-    private final Map<String, LargeFrame> largeFrameByLeafId = new ConcurrentHashMap<>();
+    private final ContentKeys keys;
+    private final Map<Recipient, Long> largeFrameNanos = new ConcurrentHashMap<>();
     private final long startNanos;
 
-    TransferPolicy(EngineSettings settings, ClusterView view, long mirrorBytes, long nowNanos) {
+    TransferPolicy(EngineSettings settings, ClusterView view, long tableBytes, long nowNanos) {
         this.settings = settings;
         this.view = view;
-        mirrors = new CacheMirrors(mirrorBytes, nowNanos);
+        // An entry takes 32 bytes in the first table and 40 in the second, so both hold as many rows.
+        mirrors = new CacheMirrors(tableBytes * 4 / 9, nowNanos);
+        keys = new ContentKeys(tableBytes * 5 / 9);
         startNanos = nowNanos;
     }
 
-    /** Predicts the rows whose values a request will send to {@code targets}. A row that it overlooks costs a second fetch. */
-    ValueDemand predictDemand(
-            List<PartitionTarget> targets, Set<String> avoidedLeafIds, int candidateCount, long nowNanos) {
+    KeySource createKeySource() {
+        return keys.createSource();
+    }
+
+    /**
+     * Returns the rows whose values a request will send to the leaves of {@code routes}. A row that it overlooks costs a second fetch.
+     * So the few rows that a warm alternative lacks are included, for a hedge. Any other alternative is added to {@code avoidedLeafIds}.
+     */
+    ValueDemand predictDemand(Iterable<Route> routes, Set<String> avoidedLeafIds, int candidateCount, long nowNanos) {
         requestCount.incrementAndGet();
         mirrors.runMaintenance(nowNanos);
-        List<String> partitions = Lists.transform(targets, PartitionTarget::partition);
-        largeFrameByLeafId.values().removeIf(frame -> nowNanos - frame.sentNanos >= FULL_FETCH_PERIOD_NANOS);
-        boolean expectsLargeFrame = nowNanos - startNanos < FULL_FETCH_PERIOD_NANOS
-                || largeFrameByLeafId.entrySet().stream()
-                        .anyMatch(entry -> !avoidedLeafIds.contains(entry.getKey())
-                                && partitions.contains(entry.getValue().partition));
-        return candidateCount < MIN_REUSE_CANDIDATE_COUNT || expectsLargeFrame
-                ? ValueDemand.ALWAYS
-                : mirrors.createFilter(partitions, avoidedLeafIds)::isRowNeeded;
+        largeFrameNanos.values().removeIf(sentNanos -> nowNanos - sentNanos >= FULL_FETCH_PERIOD_NANOS);
+        if (candidateCount < MIN_REUSE_CANDIDATE_COUNT
+                || nowNanos - startNanos < FULL_FETCH_PERIOD_NANOS
+                || !settings.trimming()) {
+            return ValueDemand.ALWAYS;
+        }
+        RowFilter filter = mirrors.createFilter(keys);
+        List<String> uncoveredLeafIds = new ArrayList<>();
+        for (Route route : routes) {
+            for (LeafConnection connection : route.connections()) {
+                if (connection.equals(route.selected())) {
+                    if (!tryAddLeaf(filter, route.target(), connection, _ -> true)) {
+                        return ValueDemand.ALWAYS;
+                    }
+                } else if (!avoidedLeafIds.contains(connection.getLeafId())
+                        && !tryAddLeaf(
+                                filter,
+                                route.target(),
+                                connection,
+                                mirror -> CacheMirrors.isActive(mirror, nowNanos))) {
+                    uncoveredLeafIds.add(connection.getLeafId());
+                }
+            }
+        }
+        avoidedLeafIds.addAll(uncoveredLeafIds);
+        return filter::isRowNeeded;
+    }
+
+    /** Returns false if the leaf's next frame may need the values of most rows. */
+    private boolean tryAddLeaf(
+            RowFilter filter, PartitionTarget target, LeafConnection connection, Predicate<CacheMirror> isUsable) {
+        Signature signature = target.selectVersion(connection).signature();
+        if (!signature.readsScope(Scope.CANDIDATE)) {
+            return true;
+        }
+        CacheMirror mirror = mirrors.findMirror(target.partition(), connection.getLeafId(), signature);
+        if (mirror == null
+                || !isUsable.test(mirror)
+                || largeFrameNanos.containsKey(new Recipient(connection.getLeafId(), signature.getId()))) {
+            return false;
+        }
+        filter.addMirror(mirror, signature);
+        return true;
     }
 
     Transfer selectUntrimmed(Signature signature) {
@@ -98,7 +150,7 @@ final class TransferPolicy {
             if (reuse != null) {
                 return reuse;
             }
-            largeFrameByLeafId.put(connection.getLeafId(), new LargeFrame(partition, nowNanos));
+            largeFrameNanos.put(new Recipient(connection.getLeafId(), signature.getId()), nowNanos);
         }
         return settings.trimming() ? new PlainTransfer(signature, null) : selectUntrimmed(signature);
     }
@@ -164,7 +216,7 @@ final class TransferPolicy {
                 rows.estimateSize(unknownRows.cardinality() - (probe ? expectedHitCount : 0)) + (probe ? minSize : 0);
         size += (probe ? 2 : 1) * estimateDeltaSize(rows, delta, payloads);
         if (size > requiredBytes / 2) {
-            largeFrameByLeafId.put(connection.getLeafId(), new LargeFrame(partition, nowNanos));
+            largeFrameNanos.put(new Recipient(connection.getLeafId(), signature.getId()), nowNanos);
         }
         return account.tryReserveFrames(requiredBytes, size, requiredBytes)
                 ? new ReuseTransfer(signature, mirror, unknownRows, inlineRows, delta, false)

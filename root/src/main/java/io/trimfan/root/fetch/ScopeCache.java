@@ -134,6 +134,6 @@ final class ScopeCache {
         Row row = entry.row();
         return row != null
                 && !row.hasValues()
-                && (entry.state() == State.CHANGED || demand.needsValues(id, row.getRevision()));
+                && (entry.state() == State.CHANGED || demand.needsValues(id, row.getValueRevision()));
     }
 }

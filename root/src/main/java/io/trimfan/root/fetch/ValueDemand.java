@@ -8,7 +8,7 @@ public interface ValueDemand {
     /** For a request that reports its inputs, which include the groups that no model reads. */
     ValueDemand EVERY_GROUP = new ValueDemand() {
         @Override
-        public boolean needsValues(long entityId, long revision) {
+        public boolean needsValues(long entityId, long valueRevision) {
             return true;
         }
 
@@ -19,7 +19,7 @@ public interface ValueDemand {
     };
 
     /** True makes the row a miss, and false yields a row without values. Called on the thread of the lookup. */
-    boolean needsValues(long entityId, long revision);
+    boolean needsValues(long entityId, long valueRevision);
 
     /** Whether a row with any stale group is a miss. */
     default boolean needsEveryGroup() {

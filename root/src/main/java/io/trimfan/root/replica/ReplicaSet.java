@@ -82,6 +82,18 @@ public final class ReplicaSet {
         return best;
     }
 
+    /** Returns the connections whose leaves have announced a model. */
+    public List<LeafConnection> listServingConnections() {
+        List<LeafConnection> connections = new ArrayList<>(subsetSize);
+        for (Replica replica : replicas) {
+            LeafConnection connection = replica.getConnection();
+            if (connection != null && connection.getAnnouncement() != null) {
+                connections.add(connection);
+            }
+        }
+        return connections;
+    }
+
     /** Returns the leaves whose slow start is below {@code minProgress}, or none if no other leaf is serving. */
     public List<String> findColdLeafIds(double minProgress, long nowNanos) {
         List<String> coldLeafIds = new ArrayList<>();

@@ -85,7 +85,7 @@ class WorkerSchedulingTest {
     }
 
     private FanOutBatcher.Member createMember(String name) {
-        return _ -> {
+        return () -> {
             events.add("plan " + name);
             return () -> events.add("send " + name);
         };

@@ -1,14 +1,14 @@
 package io.trimfan.systemtest.simulation;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.reuse.CacheReport;
-import io.trimfan.reuse.ReuseFormat;
 import io.trimfan.transport.Message;
-import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,12 +22,9 @@ final class ReuseFixture implements AutoCloseable {
     /** Holds every row of a fixture with a few hundred candidates. */
     static final long LARGE_CACHE_BYTES = 2 << 20;
     /** A root with this cache has the revisions of 300 candidates, and the values of about 100. */
-    static final long SMALL_ROOT_CACHE_BYTES = 128 << 10;
+    static final long SMALL_ROOT_CACHE_BYTES = 150 << 10;
 
     private static final long FIRST_ID = 1000;
-    private static final long INVERSE_MULTIPLIER = BigInteger.valueOf(ReuseFormat.ENTITY_MULTIPLIER)
-            .modInverse(BigInteger.TWO.pow(Long.SIZE))
-            .longValue();
 
     final SimulatedCluster cluster;
     final List<Long> candidateIds;
@@ -36,7 +33,11 @@ final class ReuseFixture implements AutoCloseable {
     /** The cache reports that reached a root after a later one of the same leaf. */
     int reorderedReportCount;
 
+    /** The hashes of the rows that each leaf has reported as inserted. */
+    final SetMultimap<String, Long> insertedHashesByLeaf = HashMultimap.create();
+
     private final Map<String, Long> journalEndByLink = new HashMap<>();
+    private boolean hasChangeFeed;
 
     ReuseFixture(long seed, int candidateCount, long rootCacheBytes, long leafCacheBytes) {
         cluster = new SimulatedCluster(seed, 2);
@@ -76,13 +77,25 @@ final class ReuseFixture implements AutoCloseable {
     void restartRoot(int index) {
         cluster.restartRoot(index);
         SimulatedProcess root = cluster.roots.get(index).process();
-        root.messageObserver = (leafId, message) -> countAnswer(root.name + leafId, message);
+        root.messageObserver = (leafId, message) -> countAnswer(root.name, leafId, message);
+        if (hasChangeFeed) {
+            subscribeRoot(cluster.roots.get(index));
+        }
     }
 
-    /** Gives each candidate a new revision, which a root sees only when it next fetches the row. */
+    /** Subscribes the running roots, and those that are restarted later. */
+    void enableChangeFeed() {
+        hasChangeFeed = true;
+        cluster.roots.forEach(this::subscribeRoot);
+    }
+
+    private void subscribeRoot(SimulatedCluster.Root root) {
+        cluster.store.subscribe(root.process(), root.engine().getRowCache());
+    }
+
+    /** Gives each candidate a new revision, which a root without a change feed sees only when it next fetches the row. */
     void updateCandidates(long... ids) {
-        GroupLayout layout =
-                GroupLayout.of(cluster.registry.getState().catalog().findGroup(Scope.CANDIDATE, Feature.DEFAULT_GROUP));
+        GroupLayout layout = getDefaultLayout();
         Arrays.stream(ids).forEach(id -> cluster.store.writeGroup(layout, id));
     }
 
@@ -90,15 +103,19 @@ final class ReuseFixture implements AutoCloseable {
         cluster.roots.forEach(root -> root.engine().invalidateRows(Scope.CANDIDATE, ids));
     }
 
-    /** Adds a candidate whose row has other values than that of {@code id}, and the same hash. Returns its ID. */
+    /** Writes two candidates whose default groups differ, and have the same hash. Returns their IDs. */
     @CanIgnoreReturnValue
-    long addCollidingCandidate(long id) {
-        List<FeatureGroup> groups = getCandidateGroups();
-        long revision = cluster.store.getNextRevision() + groups.size() - 1;
-        long collidingId = id + (cluster.store.getCandidateRevision(id) - revision) * INVERSE_MULTIPLIER;
-        groups.forEach(group -> cluster.store.writeGroup(GroupLayout.of(group), collidingId));
-        candidateIds.add(collidingId);
-        return collidingId;
+    long[] addCollidingCandidates() {
+        GroupLayout layout = getDefaultLayout();
+        List<long[]> pairs = CollidingRows.listPairs(layout);
+        long[] ids = pairs.get(cluster.random.nextInt(pairs.size()));
+        for (long id : ids) {
+            getCandidateGroups().forEach(group -> cluster.store.writeGroup(GroupLayout.of(group), id));
+            cluster.store.writeGroup(
+                    layout, id, CollidingRows.createRow(layout, id).toValues());
+            candidateIds.add(id);
+        }
+        return ids;
     }
 
     /** Sums a counter over the running leaves. */
@@ -121,11 +138,15 @@ final class ReuseFixture implements AutoCloseable {
         cluster.close();
     }
 
-    private List<FeatureGroup> getCandidateGroups() {
+    private GroupLayout getDefaultLayout() {
+        return GroupLayout.of(cluster.registry.getState().catalog().findGroup(Scope.CANDIDATE, Feature.DEFAULT_GROUP));
+    }
+
+    List<FeatureGroup> getCandidateGroups() {
         return cluster.registry.getState().catalog().getGroups(Scope.CANDIDATE);
     }
 
-    private void countAnswer(String link, Message message) {
+    private void countAnswer(String rootId, String leafId, Message message) {
         CacheReport report = switch (message) {
             case Message.ScoreReply reply -> reply.cacheReport();
             case Message.MissingRows missing -> missing.cacheReport();
@@ -138,8 +159,11 @@ final class ReuseFixture implements AutoCloseable {
                 && Arrays.stream(report.changes()).anyMatch(change -> change < 0)) {
             evictionRaceCount++;
         }
+        Arrays.stream(report.changes())
+                .filter(change -> change >= 0)
+                .forEach(hash -> insertedHashesByLeaf.put(leafId, hash));
         long end = report.firstPosition() + report.changes().length;
-        Long previousEnd = journalEndByLink.put(link, end);
+        Long previousEnd = journalEndByLink.put(rootId + leafId, end);
         // The journal of another signature starts at a random position, which is far away.
         if (previousEnd != null && previousEnd > end && previousEnd - end < Integer.MAX_VALUE) {
             reorderedReportCount++;

@@ -3,24 +3,28 @@ package io.trimfan.systemtest.simulation;
 import static io.trimfan.systemtest.simulation.ReuseFixture.CANDIDATES_PER_REQUEST;
 import static io.trimfan.systemtest.simulation.ReuseFixture.LARGE_CACHE_BYTES;
 import static io.trimfan.systemtest.simulation.ReuseFixture.SMALL_ROOT_CACHE_BYTES;
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
-import io.trimfan.reuse.ReuseFormat;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** One way at a time in which a root's belief about a leaf's cache is wrong. Every score is checked against the reference. */
 @ExtendWith(QuietLogs.class)
@@ -75,13 +79,52 @@ class ReuseScenarioTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(
+            value = Canary.Mode.class,
+            names = {"LEAVES", "USERS"})
+    void plainFramesOfACanaryDoNotMakeRequestsForTheStableVersionFetchValues(Canary.Mode mode) {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        cluster.registry.promoteCanary("share");
+        String version = cluster.registry.publishVersion(
+                "share", feature -> feature.name().equals("like_count"));
+        if (mode == Canary.Mode.LEAVES) {
+            cluster.registry.startCanary("share", version, 50);
+        } else {
+            cluster.registry.startUserCanary("share", Canary.selectUsers(version, 50, mode));
+        }
+        runCompleteTraffic(20_000);
+
+        Map<Boolean, List<ScoreResult>> resultsByIsCanary = runCompleteTraffic(2000).stream()
+                .collect(partitioningBy(
+                        result -> result.results().getLast().version().equals(version)));
+
+        assertThat(resultsByIsCanary.get(true))
+                .hasSizeGreaterThan(30)
+                .allMatch(result ->
+                        result.snapshot().candidates().findRowsWithoutValues().isEmpty());
+        // A request that has selected the canary's leaf selects the other one if the load changes during its fetch.
+        assertThat(resultsByIsCanary.get(false))
+                .hasSizeGreaterThan(30)
+                .filteredOn(result ->
+                        result.snapshot().candidates().findRowsWithoutValues().isEmpty())
+                .hasSizeLessThanOrEqualTo(
+                        mode == Canary.Mode.LEAVES
+                                ? resultsByIsCanary.get(false).size() / 10
+                                : 0);
+    }
+
     @Test
     void collidingRowIsNotMistakenForCachedOne() {
         startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
         long[] ids = fixture.drawCandidateIds(CANDIDATES_PER_REQUEST);
-        long cachedId = ids[0];
-        ids[0] = fixture.addCollidingCandidate(cachedId);
-        assertThat(hashCandidate(ids[0])).isEqualTo(hashCandidate(cachedId));
+        long[] collidingIds = fixture.addCollidingCandidates();
+        long cachedId = collidingIds[0];
+        ids[0] = cachedId;
+        for (int count = 0; count < 20; count++) {
+            assertThat(scoreCandidates(ids)).matches(CheckedRequest::isComplete);
+        }
+        ids[0] = collidingIds[1];
         double missingCount = fixture.countMissingRowAnswers();
 
         assertThat(scoreCandidates(ids)).matches(CheckedRequest::isComplete);
@@ -237,10 +280,6 @@ class ReuseScenarioTest {
 
     private void updateAllCandidates() {
         fixture.candidateIds.forEach(fixture::updateCandidates);
-    }
-
-    private long hashCandidate(long id) {
-        return ReuseFormat.hashKey(id, cluster.store.getCandidateRevision(id));
     }
 
     private ScoreResult scoreCandidates(long[] ids) {

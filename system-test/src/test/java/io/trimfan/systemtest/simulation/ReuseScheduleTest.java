@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -42,6 +43,9 @@ class ReuseScheduleTest {
         try (ReuseFixture fixture = new ReuseFixture(seed, 200, ReuseFixture.SMALL_ROOT_CACHE_BYTES, leafCacheBytes)) {
             SimulatedCluster cluster = fixture.cluster;
             addColdStartGroup(fixture);
+            if (seed % 5 < 2) {
+                fixture.enableChangeFeed();
+            }
             fixture.deployVersions(feature -> feature.name().equals("image") || cluster.random.nextBoolean());
             cluster.requestFactory = timeout -> createRequest(fixture, timeout);
             cluster.runTraffic(1500);
@@ -85,9 +89,16 @@ class ReuseScheduleTest {
 
     private static void changeRows(ReuseFixture fixture) {
         long[] ids = fixture.drawCandidateIds(5);
-        switch (fixture.cluster.random.nextInt(3)) {
-            case 0 -> fixture.addCollidingCandidate(ids[0]);
+        switch (fixture.cluster.random.nextInt(4)) {
+            case 0 -> fixture.addCollidingCandidates();
             case 1 -> fixture.updateCandidates(ids);
+            case 2 -> {
+                // Deployments change which of the groups are read.
+                List<FeatureGroup> groups = fixture.getCandidateGroups();
+                FeatureGroup group = groups.get(fixture.cluster.random.nextInt(groups.size()));
+                LongStream.of(fixture.drawCandidateIds(50))
+                        .forEach(id -> fixture.cluster.store.writeGroup(GroupLayout.of(group), id));
+            }
             default -> {
                 fixture.updateCandidates(ids);
                 fixture.invalidateCandidates(ids);

@@ -2,6 +2,7 @@ package io.trimfan.systemtest.simulation;
 
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
@@ -36,6 +37,8 @@ final class SimulatedStore implements RowSource {
     boolean stalled;
     /** Whether only the fetches of candidates hang. */
     boolean areCandidatesStalled;
+    /** Whether the feed is like that of the replicated store, and not like those of SQLite and Valkey. */
+    boolean reportsChangedGroups = true;
     /** The time that the store's one thread takes for each fetch of a user. */
     long userFetchNanos;
 
@@ -111,11 +114,19 @@ final class SimulatedStore implements RowSource {
         if (previous != null) {
             replacementNanosByRevision.put(previous.row.getRevision(), write.nanos);
         }
+        EntityKey entityKey = new EntityKey(key.scope, id);
+        RowTransition transition = previous != null && reportsChangedGroups
+                ? new RowTransition(
+                        entityKey,
+                        previous.row.getRevision(),
+                        write.row.getRevision(),
+                        write.row.findChangedGroups(previous.row))
+                : RowTransition.ofUnspecified(entityKey);
         subscribers.forEach(subscriber ->
-                subscriber.process.execute(() -> subscriber.listener.onChanges(key.scope, new long[] {id})));
+                subscriber.process.execute(() -> subscriber.listener.onTransitions(key.scope, List.of(transition))));
     }
 
-    long getNextRevision() {
+    private long getNextRevision() {
         return writes.size() + 1L;
     }
 

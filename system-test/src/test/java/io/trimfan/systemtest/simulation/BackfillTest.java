@@ -1,0 +1,137 @@
+package io.trimfan.systemtest.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.scoring.ScoreResult;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What writes cost a warm cluster. Every score is checked against the values of the revision that its response names. */
+@ExtendWith(QuietLogs.class)
+class BackfillTest {
+    private static final int CANDIDATE_COUNT = 100;
+
+    @AutoClose
+    private final ReuseFixture fixture =
+            new ReuseFixture(1, CANDIDATE_COUNT, ReuseFixture.LARGE_CACHE_BYTES, ReuseFixture.LARGE_CACHE_BYTES);
+
+    private final SimulatedCluster cluster = fixture.cluster;
+    private final FeatureGroup group =
+            cluster.registry.addGroup(Feature.of("quality", Scope.CANDIDATE, ValueType.INT32));
+
+    @BeforeEach
+    void warmUpCluster() {
+        fixture.enableChangeFeed();
+        fixture.deployVersions(feature -> !feature.group().equals(group.name()));
+        cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
+        runCompleteTraffic(5000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unreadGroupAddsNoRowToAnyLeafEvenFromANewRoot(boolean reportsChangedGroups) {
+        cluster.store.reportsChangedGroups = reportsChangedGroups;
+        double insertedCount = countInsertedRows("p");
+
+        cluster.store.backfillGroup(group);
+        runCompleteTraffic(2500);
+        assertLatestRevisions(cluster.results.getLast());
+        assertThat(countInsertedRows("p")).isEqualTo(insertedCount);
+
+        fixture.restartRoot(0);
+        runCompleteTraffic(2500);
+        assertThat(countInsertedRows("p")).isEqualTo(insertedCount);
+    }
+
+    @Test
+    void unreadGroupIsNotFetchedWhenTheFeedNamesIt() {
+        double fetchedCount = cluster.sumRootCounters("trimfan.root.fetch.rows");
+
+        cluster.store.backfillGroup(group);
+        runCompleteTraffic(2500);
+
+        assertLatestRevisions(cluster.results.getLast());
+        assertThat(cluster.sumRootCounters("trimfan.root.fetch.rows") - fetchedCount)
+                .isLessThan(15);
+    }
+
+    @Test
+    void modelThatStartsToReadAGroupGetsItsLatestValues() {
+        cluster.store.backfillGroup(group);
+        fixture.candidateIds.forEach(fixture::invalidateCandidates);
+        runCompleteTraffic(500);
+        cluster.store.backfillGroup(group);
+
+        String version = deployReader();
+
+        assertThat(cluster.results.getLast().results().getLast().version()).isEqualTo(version);
+        assertLatestRevisions(cluster.results.getLast());
+    }
+
+    @Test
+    void groupOfOneModelAddsNoRowToTheLeavesOfAnother() {
+        cluster.store.backfillGroup(group);
+        var _ = deployReader();
+        double readerCount = countInsertedRows("p2");
+        double otherCount = countInsertedRows("p0") + countInsertedRows("p1");
+
+        cluster.store.backfillGroup(group);
+        runCompleteTraffic(2500);
+
+        assertLatestRevisions(cluster.results.getLast());
+        assertThat(countInsertedRows("p2") - readerCount).isGreaterThanOrEqualTo(CANDIDATE_COUNT);
+        assertThat(countInsertedRows("p0") + countInsertedRows("p1")).isEqualTo(otherCount);
+    }
+
+    @Test
+    void hotRowDelaysNoRequestAndIsSentAFewTimesPerSecond() {
+        double missCount = cluster.sumRootCounters("trimfan.root.cache.misses");
+        double insertedCount = countInsertedRows("p2-0");
+
+        for (int millis = 0; millis < 4000; millis += 10) {
+            cluster.events.scheduleAfterMillis(millis, () -> fixture.updateCandidates(fixture.candidateIds.getFirst()));
+        }
+        runCompleteTraffic(4000);
+
+        assertThat(cluster.sumRootCounters("trimfan.root.cache.misses")).isEqualTo(missCount);
+        assertThat(countInsertedRows("p2-0") - insertedCount).isBetween(4.0, 30.0);
+    }
+
+    /** Moves partition p2 to a version that reads the group, and returns that version. */
+    private String deployReader() {
+        cluster.registry.promoteCanary("share");
+        String version = cluster.registry.publishVersion("share", _ -> true);
+        cluster.registry.startCanary("share", version, 100);
+        runCompleteTraffic(5000);
+        return version;
+    }
+
+    private void runCompleteTraffic(long millis) {
+        List<ScoreResult> results = cluster.runTraffic(millis);
+        assertThat(results).isNotEmpty().allMatch(CheckedRequest::isComplete);
+    }
+
+    private void assertLatestRevisions(ScoreResult result) {
+        FetchedRows candidates = result.snapshot().candidates();
+        for (int index = 0; index < candidates.getCount(); index++) {
+            assertThat(candidates.getRevision(index))
+                    .isEqualTo(cluster.store.getCandidateRevision(candidates.ids()[index]));
+        }
+    }
+
+    private double countInsertedRows(String leafIdPrefix) {
+        return fixture.insertedHashesByLeaf.keys().stream()
+                .filter(leafId -> leafId.startsWith(leafIdPrefix))
+                .count();
+    }
+}
