@@ -1,6 +1,7 @@
 package io.trimfan.ingest;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.RateLimiter;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.change.ChangeOutcome;
@@ -24,16 +25,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams files into a store, in file order. A load that stops has written exactly the valid rows before that point. */
 public final class FeatureLoader {
+    private static final int LIMITED_BATCHES_PER_SECOND = 20;
+
     private final LoadOptions options;
     private final LoadSchema schema;
     private final OutcomeCounts outcomes = new OutcomeCounts();
     private final Set<GroupLayout> updatedLayouts = ConcurrentHashMap.newKeySet();
     private final @Nullable BulkWriter writer;
+    private final @Nullable RateLimiter rateLimiter;
 
-    private FeatureLoader(Catalog catalog, LoadOptions options, @Nullable FeatureStore store) {
+    private FeatureLoader(Catalog catalog, LoadOptions options, @Nullable FeatureStore store, LoadRate rate) {
         this.options = options;
         schema = new LoadSchema(catalog, options);
         writer = store == null ? null : new BulkWriter(store, options.scope());
+        long rowsPerSecond = store == null
+                ? LoadRate.NO_LIMIT
+                : rate.selectRowsPerSecond(Lists.transform(
+                        schema.getLayouts(), layout -> layout.getGroup().name()));
+        rateLimiter = rowsPerSecond == LoadRate.NO_LIMIT ? null : RateLimiter.create((double) rowsPerSecond);
     }
 
     /**
@@ -44,7 +53,19 @@ public final class FeatureLoader {
     public static LoadSummary loadFiles(
             List<Path> paths, Catalog catalog, LoadOptions options, @Nullable FeatureStore store, LoadListener listener)
             throws IOException {
-        return new FeatureLoader(catalog, options, store).runLoad(FeatureFiles.listFiles(paths), listener);
+        return loadFiles(paths, catalog, options, store, LoadRate.UNLIMITED, listener);
+    }
+
+    /** Like the other overload, with a limit on the rate of writes. */
+    public static LoadSummary loadFiles(
+            List<Path> paths,
+            Catalog catalog,
+            LoadOptions options,
+            @Nullable FeatureStore store,
+            LoadRate rate,
+            LoadListener listener)
+            throws IOException {
+        return new FeatureLoader(catalog, options, store, rate).runLoad(FeatureFiles.listFiles(paths), listener);
     }
 
     private LoadSummary runLoad(List<InputFile> files, LoadListener listener) throws IOException {
@@ -109,8 +130,17 @@ public final class FeatureLoader {
                 updatedLayouts.addAll(update.valuesByGroup().keySet());
             }
         }
-        if (writer != null) {
+        if (writer == null) {
+            return;
+        }
+        if (rateLimiter == null) {
             outcomes.addWrite(writer.submitRows(rows));
+            return;
+        }
+        for (List<EntityEvent> batch :
+                Lists.partition(rows, (int) Math.ceil(rateLimiter.getRate() / LIMITED_BATCHES_PER_SECOND))) {
+            rateLimiter.acquire(batch.size());
+            outcomes.addWrite(writer.submitRows(batch));
         }
     }
 }

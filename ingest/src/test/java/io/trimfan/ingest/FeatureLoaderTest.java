@@ -46,6 +46,17 @@ class FeatureLoaderTest {
     }
 
     @Test
+    void limitedLoadWritesEveryRowNoFasterThanItsRate() throws IOException {
+        load.rate = groupNames -> groupNames.contains("default") ? 100 : LoadRate.NO_LIMIT;
+
+        LoadSummary summary =
+                load.loadText(createRows(Set.of()).lines().limit(60).collect(joining("\n")));
+
+        assertThat(summary.writtenRowCount()).isEqualTo(60);
+        assertThat(summary.elapsedSeconds()).isGreaterThan(0.4);
+    }
+
+    @Test
     void storeFailureIsNotCountedAsWritten() throws IOException {
         load.store.close();
 

@@ -42,6 +42,7 @@ final class TestLoad implements LoadListener, AutoCloseable {
     List<String> groupNames = List.of();
     ReadOptions readOptions = ReadOptions.DEFAULT;
     EventOptions events = EventOptions.DEFAULT;
+    LoadRate rate = LoadRate.UNLIMITED;
     boolean ignoreUnknownKeys;
     long maxErrorCount;
 
@@ -84,7 +85,7 @@ final class TestLoad implements LoadListener, AutoCloseable {
     LoadSummary loadFiles(List<Path> files, FeatureStore target) throws IOException {
         LoadOptions options =
                 new LoadOptions(CANDIDATE, groupNames, readOptions, ignoreUnknownKeys, maxErrorCount, events);
-        return FeatureLoader.loadFiles(files, Catalog.of(features).merge(addedGroups), options, target, this);
+        return FeatureLoader.loadFiles(files, Catalog.of(features).merge(addedGroups), options, target, rate, this);
     }
 
     Map<String, FeatureValue> fetchValues(long id) {

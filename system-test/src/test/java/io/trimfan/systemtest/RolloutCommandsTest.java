@@ -1,5 +1,6 @@
 package io.trimfan.systemtest;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -7,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -114,6 +116,29 @@ class RolloutCommandsTest {
         loadLikes(18);
         cluster.runCommand("rollout", "start", "click", "--version=likes", "--percent=50");
         assertThat(readLeafVersions()).containsExactly("likes", "1");
+    }
+
+    @Test
+    void loadOfAGroupThatAModelReadsIsLimitedByDefault() {
+        cluster.runCommand("catalog", "apply", cluster.writeFile("unread.json", """
+                {"features":[{"name":"height","scope":"user","type":"int32","group":"unread"}]}"""));
+        Path rows = cluster.writeFile(
+                "many.csv",
+                IntStream.range(1000, 6001)
+                        .mapToObj(id -> id + ",30,170")
+                        .collect(joining("\n", "id,age,height\n", "")));
+
+        assertThat(cluster.runCommand("features", "load", "--scope=user", "--group=default", rows)
+                        .stdout())
+                .contains("Limited to 5,000 rows per second, because model 'click'");
+        assertThat(cluster.runCommand(
+                                "features", "load", "--scope=user", "--group=default", "--rows-per-second=0", rows)
+                        .stdout())
+                .doesNotContain("Limited");
+        assertThat(cluster.runCommand("features", "load", "--scope=user", "--group=unread", rows)
+                        .stdout())
+                .doesNotContain("Limited");
+        cluster.runCommand("features", "delete", "--scope=user", "--file", rows);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.trimfan.ingest.EventOptions.Nulls;
 import io.trimfan.ingest.EventOptions.Operation;
 import io.trimfan.ingest.FeatureLoader;
 import io.trimfan.ingest.LoadOptions;
+import io.trimfan.ingest.LoadRate;
 import io.trimfan.ingest.LoadSummary;
 import io.trimfan.store.FeatureStore;
 import java.io.IOException;
@@ -31,6 +32,9 @@ import picocli.CommandLine.Spec;
         name = "load",
         description = "Write rows from files. Each row replaces whole groups of one entity, so loading again is safe.")
 final class LoadCommand implements Callable<Integer> {
+    /** Every root reads such rows again, and sends them to every leaf that reads the group. See journal/backfill.md. */
+    private static final int SERVED_ROWS_PER_SECOND = 5000;
+
     @Spec
     private CommandSpec command;
 
@@ -76,14 +80,27 @@ final class LoadCommand implements Callable<Integer> {
             description = "Let the written groups expire; 0 for never. Default: the catalog's TTL.")
     private @Nullable Long ttlSeconds;
 
+    @Option(
+            names = "--rows-per-second",
+            paramLabel = "N",
+            description = "Limit the rate of writes; 0 for no limit. Default: " + SERVED_ROWS_PER_SECOND
+                    + " if a deployed model reads a written group.")
+    private @Nullable Integer rowsPerSecond;
+
     @Option(names = "--dry-run", description = "Validate the files, and write nothing.")
     private boolean dryRun;
 
     @Option(names = "--catalog", paramLabel = "FILE", description = "Use this catalog instead of the cluster's.")
     private @Nullable Path catalogFile;
 
+    /** The model for whose sake the default limit on the rate applies. */
+    private @Nullable String limitingModel;
+
     @Override
     public Integer call() throws IOException {
+        if (rowsPerSecond != null && rowsPerSecond < 0) {
+            throw TrimfanException.invalidArgument("--rows-per-second is %d, expected 0 or more", rowsPerSecond);
+        }
         EventOptions events = new EventOptions(
                 update ? Operation.UPDATE : Operation.WRITE,
                 eventTime.getColumn(),
@@ -96,13 +113,23 @@ final class LoadCommand implements Callable<Integer> {
         LoadSummary summary;
         try (FeatureStore store = dryRun ? null : target.openStore();
                 ProgressBar progressBar = new ProgressBar(command.commandLine())) {
-            summary = FeatureLoader.loadFiles(files.getPaths(), catalog, options, store, progressBar);
+            summary = FeatureLoader.loadFiles(
+                    files.getPaths(), catalog, options, store, this::selectRowsPerSecond, progressBar);
         }
         output.printResult(summary, () -> printSummary(summary));
         if (summary.error() != null) {
             throw TrimfanException.invalidArgument("%s", summary.error());
         }
         return ExitCode.OK;
+    }
+
+    private long selectRowsPerSecond(List<String> writtenGroups) {
+        if (rowsPerSecond != null) {
+            return rowsPerSecond;
+        }
+        // With --catalog, a load needs no registry.
+        limitingModel = catalogFile == null ? target.findReadingModel(writtenGroups) : null;
+        return limitingModel == null ? LoadRate.NO_LIMIT : SERVED_ROWS_PER_SECOND;
     }
 
     private void printSummary(LoadSummary summary) {
@@ -113,6 +140,11 @@ final class LoadCommand implements Callable<Integer> {
                 target.getScope(),
                 summary.groups().isEmpty() ? "none" : String.join(", ", summary.groups()),
                 summary.elapsedSeconds());
+        if (limitingModel != null && summary.validRowCount() > SERVED_ROWS_PER_SECOND) {
+            output.printLine(
+                    "Limited to %,d rows per second, because model '%s' reads them. --rows-per-second changes that.",
+                    SERVED_ROWS_PER_SECOND, limitingModel);
+        }
         if (!summary.ignoredColumns().isEmpty()) {
             output.printLine("Ignored columns: %s", String.join(", ", summary.ignoredColumns()));
         }

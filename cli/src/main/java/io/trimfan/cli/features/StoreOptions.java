@@ -2,10 +2,17 @@ package io.trimfan.cli.features;
 
 import io.trimfan.cli.option.StoreSelection;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.Canary;
+import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;
+import io.trimfan.registry.admin.ModelAdmin;
+import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.store.FeatureStore;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -23,6 +30,27 @@ final class StoreOptions {
 
     FeatureStore openStore() {
         return FeatureStore.open(store.getUri(), store.loadCredentials());
+    }
+
+    /** Returns a deployed model whose stable or canary version reads any of {@code groupNames} from the selected store. */
+    @Nullable
+    String findReadingModel(List<String> groupNames) {
+        if (!store.getUri().equals(store.getCluster().readClusterFile().featureStore())) {
+            return null;
+        }
+        try (RegistryClient client = store.getCluster().connectRegistry()) {
+            ModelAdmin models = new ModelAdmin(client);
+            for (Deployment deployment : new RolloutAdmin(client).listDeployments()) {
+                if (Stream.concat(
+                                Stream.of(deployment.stableVersion()),
+                                Stream.ofNullable(deployment.canary()).map(Canary::version))
+                        .flatMap(version -> models.getSignature(deployment.model(), version).getFeatures().stream())
+                        .anyMatch(feature -> feature.scope() == scope && groupNames.contains(feature.group()))) {
+                    return deployment.model();
+                }
+            }
+            return null;
+        }
     }
 
     Catalog fetchCatalog() {
