@@ -14,6 +14,7 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,7 +31,7 @@ public final class Signature {
     private final List<Feature> features;
     private final Map<String, Integer> indexByName = new HashMap<>();
     private final Set<Scope> scopes = EnumSet.noneOf(Scope.class);
-    private final List<String> candidateGroupNames;
+    private final Map<Scope, List<String>> groupNamesByScope = new EnumMap<>(Scope.class);
     private final SignatureId id;
 
     private Signature(List<Feature> features) {
@@ -41,11 +42,15 @@ public final class Signature {
                 throw invalidArgument("feature '%s' has two different definitions", feature.name());
             }
         }
-        candidateGroupNames = features.stream()
-                .filter(feature -> feature.scope() == Scope.CANDIDATE)
-                .map(Feature::group)
-                .distinct()
-                .toList();
+        for (Scope scope : scopes) {
+            groupNamesByScope.put(
+                    scope,
+                    features.stream()
+                            .filter(feature -> feature.scope() == scope)
+                            .map(Feature::group)
+                            .distinct()
+                            .toList());
+        }
         id = computeId(features);
     }
 
@@ -73,9 +78,9 @@ public final class Signature {
         return features.stream().filter(feature -> feature.scope() != scope).toList();
     }
 
-    /** Returns the names of the candidate groups that this signature reads, in canonical order. */
-    public List<String> getCandidateGroupNames() {
-        return candidateGroupNames;
+    /** Returns the names of the groups of {@code scope} that this signature reads, in canonical order. */
+    public List<String> getGroupNames(Scope scope) {
+        return groupNamesByScope.getOrDefault(scope, List.of());
     }
 
     /** Returns a new list of this signature's part of each group, in canonical order. */

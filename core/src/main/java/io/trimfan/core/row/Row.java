@@ -194,12 +194,14 @@ public final class Row {
         return IntStream.range(0, layouts.length).mapToObj(this::copyGroup).toList();
     }
 
-    /** Returns a mutable copy of the values of every group. */
+    /** Returns a mutable copy of the values of every group that is not stale. */
     public Map<String, FeatureValue> toValues() {
         Map<String, FeatureValue> values = new LinkedHashMap<>();
         for (int index = 0; index < layouts.length; index++) {
-            values.putAll(GroupReader.of(layouts[index], getBytes(), getGroupOffset(index))
-                    .toValues());
+            if (!staleGroups.contains(layouts[index].getGroup().name())) {
+                values.putAll(GroupReader.of(layouts[index], getBytes(), getGroupOffset(index))
+                        .toValues());
+            }
         }
         return values;
     }

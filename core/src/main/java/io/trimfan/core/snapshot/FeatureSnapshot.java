@@ -57,6 +57,11 @@ public record FeatureSnapshot(
         return values;
     }
 
+    /** Whether any row has {@linkplain Row#getStaleGroups stale groups}. */
+    public boolean hasStaleGroups() {
+        return user.hasStaleGroups() || candidates.hasStaleGroups();
+    }
+
     /** Whether any of {@code signatures} reads a user value from a cold-start row. */
     public boolean isColdStartUser(Collection<Signature> signatures) {
         return !findColdStartEntities(Scope.USER, signatures).isEmpty();
@@ -71,10 +76,13 @@ public record FeatureSnapshot(
         return scope == Scope.USER ? user : candidates;
     }
 
-    /** Returns the stored or cold-start row that holds an entity's group, or null if the group is absent. */
+    /** Returns the stored or cold-start row that holds an entity's group, or null if the group is absent or stale. */
     public @Nullable Row findRow(Scope scope, int index, String groupName) {
         FetchedRows fetched = getRows(scope);
         Row stored = fetched.rows()[index];
+        if (stored != null && stored.getStaleGroups().contains(groupName)) {
+            return null;
+        }
         if (stored != null && stored.hasGroup(groupName)) {
             return stored;
         }

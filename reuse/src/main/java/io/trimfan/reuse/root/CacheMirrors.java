@@ -6,12 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Maps;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.reuse.ReuseFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

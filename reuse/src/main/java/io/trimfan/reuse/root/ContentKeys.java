@@ -2,6 +2,7 @@ package io.trimfan.reuse.root;
 
 import io.trimfan.core.Bytes;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.reuse.RowDigest;
@@ -53,7 +54,7 @@ public final class ContentKeys {
     }
 
     GroupSet getGroupSet(Signature signature) {
-        List<String> names = signature.getCandidateGroupNames();
+        List<String> names = signature.getGroupNames(Scope.CANDIDATE);
         GroupSet groups = groupSets.get(names);
         return groups != null
                 ? groups

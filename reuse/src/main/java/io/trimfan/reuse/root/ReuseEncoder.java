@@ -56,7 +56,7 @@ public final class ReuseEncoder {
         Projection projection = payload.getProjection();
         RowTrimmer trimmer = trimmers.getValue(addedFeatures);
         if (latestDelta == null || !latestDelta.matchesInput(projection, trimmer)) {
-            latestDelta = new DeltaWriter(projection, getKeyedRows(projection).sample, trimmer, deltaRows);
+            latestDelta = new DeltaWriter(projection, payload.getSample(), trimmer, deltaRows);
         }
         return latestDelta;
     }

@@ -18,6 +18,7 @@ public final class ReusePayload {
 
     private final Projection projection;
     private final RowKeys keys;
+    private final RowSample sample;
     private final RowTrimmer trimmer;
     private final TrimmedRows rows;
     private final int sharedSize;
@@ -26,6 +27,7 @@ public final class ReusePayload {
     ReusePayload(Projection projection, RowKeys keys, RowSample sample, RowTrimmer trimmer, TrimmedRows rows) {
         this.projection = projection;
         this.keys = keys;
+        this.sample = sample;
         this.trimmer = trimmer;
         this.rows = rows;
         rows.reset(keys.getRowCount());
@@ -89,6 +91,10 @@ public final class ReusePayload {
             int size = trimRow(row);
             buffer.put(rows.bytes, rows.offsets[row], size);
         }
+    }
+
+    RowSample getSample() {
+        return sample;
     }
 
     Projection getProjection() {

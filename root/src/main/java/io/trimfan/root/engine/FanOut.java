@@ -138,17 +138,19 @@ final class FanOut implements PartitionCall.Listener {
         }
     }
 
-    /** A signature announced since the fetch may read a group that the snapshot's cached rows predate. */
+    /** A signature that was unknown at the fetch may read a group that the snapshot's cached rows lack, or have stale values of. */
     @Override
     public boolean prepareSend(Signature signature) {
         if (input.responseDueNanos() - getNanoTime() <= 0) {
             finish();
         }
-        if (context.view().getRequiredGroups().extendedNanos() == input.groups().extendedNanos()) {
-            return !finished;
+        boolean isCovered = input.groups().coversSignature(signature);
+        if (!isCovered
+                || context.view().getRequiredGroups().extendedNanos()
+                        != input.groups().extendedNanos()) {
+            requestRestart();
         }
-        requestRestart();
-        return !finished && input.groups().coversFeatures(signature.getFeatures());
+        return !finished && isCovered;
     }
 
     @Override

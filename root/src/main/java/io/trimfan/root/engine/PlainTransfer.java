@@ -25,8 +25,7 @@ record PlainTransfer(Signature signature, @Nullable Signature union) implements 
         // It is also left out if it has stale groups, which a leaf that has just changed its version might read.
         Signature payloadSignature = union != null
                         && union.containsAll(signature)
-                        && !payloads.getSnapshot().user().hasStaleGroups()
-                        && !payloads.getSnapshot().candidates().hasStaleGroups()
+                        && !payloads.getSnapshot().hasStaleGroups()
                         && payloads.describeColumns(union).rowCount() == content.rowCount()
                 ? union
                 : signature;

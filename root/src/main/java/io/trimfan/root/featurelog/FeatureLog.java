@@ -43,6 +43,7 @@ public final class FeatureLog implements AutoCloseable {
     private final Counter writtenRequests;
     private final Counter queueFullRequests;
     private final Counter failedRequests;
+    private final Counter staleRequests;
     private volatile boolean dropsQueuedRequests;
 
     // Only the writer's thread accesses these.
@@ -71,6 +72,7 @@ public final class FeatureLog implements AutoCloseable {
         writtenRequests = registry.counter("trimfan.root.feature.log.requests", "outcome", "WRITTEN");
         queueFullRequests = registry.counter("trimfan.root.feature.log.requests", "outcome", "QUEUE_FULL");
         failedRequests = registry.counter("trimfan.root.feature.log.requests", "outcome", "WRITE_FAILED");
+        staleRequests = registry.counter("trimfan.root.feature.log.requests", "outcome", "FETCH_FAILED");
         try {
             directory = new LogDirectory(options, rootId, registry.counter("trimfan.root.feature.log.deleted.files"));
         } catch (IOException e) {
@@ -97,6 +99,10 @@ public final class FeatureLog implements AutoCloseable {
     /** Queues a selected request, or drops it. It never blocks. */
     public void submitRequest(
             @Nullable String clientRequestId, ScoreResult result, @Nullable Ranking ranking, Catalog catalog) {
+        if (result.snapshot().hasStaleGroups()) {
+            staleRequests.increment();
+            return;
+        }
         ServedRequest view = new ServedRequest(Instant.now(), clientRequestId, result, ranking, catalog);
         int size = Math.clamp(view.estimateHeapBytes(), 0, Integer.MAX_VALUE);
         if (!queueBytes.tryAcquire(size)) {

@@ -1,5 +1,6 @@
 package io.trimfan.root.fetch;
 
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
@@ -19,7 +20,12 @@ public record RequiredGroups(List<String> userGroups, List<String> candidateGrou
                 coversFeatures(features) ? extendedNanos : nowNanos);
     }
 
-    public boolean coversFeatures(List<Feature> features) {
+    public boolean coversSignature(Signature signature) {
+        return userGroups.containsAll(signature.getGroupNames(Scope.USER))
+                && candidateGroups.containsAll(signature.getGroupNames(Scope.CANDIDATE));
+    }
+
+    private boolean coversFeatures(List<Feature> features) {
         return userGroups.containsAll(listGroups(features, Scope.USER))
                 && candidateGroups.containsAll(listGroups(features, Scope.CANDIDATE));
     }

@@ -62,7 +62,7 @@ final class ScopeCache {
             CacheEntry entry = entries[index];
             if (entry == null
                     || entry.isExpired(nowNanos)
-                    || hasStaleValues(entry.row(), requiredGroups, demand)
+                    || hasStaleValues(entry.row(), requiredGroups)
                     || lacksValues(id, entry, demand)) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
                 continue;
@@ -81,7 +81,7 @@ final class ScopeCache {
                     && !(groups.isRecent(entry.currentNanos(), nowNanos)
                             && Collections.disjoint(staleGroups, requiredGroups))) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
-            } else if (entry.isOverdue(nowNanos)) {
+            } else if (entry.isOverdue(nowNanos) || (!staleGroups.isEmpty() && demand.needsEveryGroup())) {
                 lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch));
             } else if (entry.state() == State.CHANGED) {
                 refreshQueue.addUsedRow(id);
@@ -117,7 +117,7 @@ final class ScopeCache {
         return fetcher.fetchRows(batch);
     }
 
-    private static boolean hasStaleValues(@Nullable Row row, List<String> requiredGroups, ValueDemand demand) {
+    private static boolean hasStaleValues(@Nullable Row row, List<String> requiredGroups) {
         if (row == null || row.getStaleGroups().isEmpty()) {
             return false;
         }
@@ -126,7 +126,7 @@ final class ScopeCache {
                 return true;
             }
         }
-        return demand.needsEveryGroup();
+        return false;
     }
 
     /** The store no longer has the values of a changed row, so a leaf that lacks them could not be given them. */

@@ -21,7 +21,7 @@ public interface ValueDemand {
     /** True makes the row a miss, and false yields a row without values. Called on the thread of the lookup. */
     boolean needsValues(long entityId, long valueRevision);
 
-    /** Whether a row with any stale group is a miss. */
+    /** Whether a row with any stale group is fetched again. If that fails, the request still uses the cached row. */
     default boolean needsEveryGroup() {
         return false;
     }

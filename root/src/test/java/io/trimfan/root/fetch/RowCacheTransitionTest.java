@@ -88,6 +88,17 @@ class RowCacheTransitionTest {
     }
 
     @Test
+    void requestThatReportsItsInputsUsesCachedRowsWhileTheStoreIsDown() {
+        reportTransitions(1, 2, "b");
+        available = false;
+
+        FetchedRows rows = lookUpRows(ValueDemand.EVERY_GROUP, "a");
+
+        assertThat(rows.failedIndexes().isEmpty()).isTrue();
+        assertThat(rows.hasStaleGroups()).isTrue();
+    }
+
+    @Test
     void addedGroupIsNotTakenForAbsentOnceItIsRequired() {
         reportTransitions(1, 2, "b");
         available = false;

@@ -130,8 +130,8 @@ class BackfillTest {
     }
 
     private double countInsertedRows(String leafIdPrefix) {
-        return fixture.insertedHashesByLeaf.keys().stream()
-                .filter(leafId -> leafId.startsWith(leafIdPrefix))
+        return fixture.insertedHashesByLeaf.entries().stream()
+                .filter(entry -> entry.getKey().startsWith(leafIdPrefix))
                 .count();
     }
 }
