@@ -3,12 +3,14 @@ package io.trimfan.systemtest.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.ColdStartRow;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.snapshot.Unscored;
@@ -119,7 +121,16 @@ final class CheckedRequest {
             checkScores(partition, result.snapshot());
         }
         for (int index = 0; query.keepsValues() && index < query.candidateIds().length; index++) {
-            assertThat(result.snapshot().toValues(index)).isEqualTo(collectValues(result.snapshot(), index));
+            Map<String, FeatureValue> expectedValues = collectValues(result.snapshot(), index);
+            Row row = result.snapshot().candidates().rows()[index];
+            if (row != null && cluster.store.hasFailedFetch) {
+                // The inputs then omit the changed groups that no model reads.
+                Catalog catalog = cluster.registry.getState().catalog();
+                row.getStaleGroups().stream()
+                        .flatMap(group -> catalog.findGroup(Scope.CANDIDATE, group).features().stream())
+                        .forEach(feature -> expectedValues.remove(feature.name()));
+            }
+            assertThat(result.snapshot().toValues(index)).isEqualTo(expectedValues);
         }
     }
 

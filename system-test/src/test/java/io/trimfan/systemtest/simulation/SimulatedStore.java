@@ -37,6 +37,8 @@ final class SimulatedStore implements RowSource {
     boolean stalled;
     /** Whether only the fetches of candidates hang. */
     boolean areCandidatesStalled;
+    /** Whether any fetch has met a store that was stalled or unavailable. */
+    boolean hasFailedFetch;
     /** Whether the feed is like that of the replicated store, and not like those of SQLite and Valkey. */
     boolean reportsChangedGroups = true;
     /** The time that the store's one thread takes for each fetch of a user. */
@@ -153,6 +155,7 @@ final class SimulatedStore implements RowSource {
             return stalledFetch;
         }
         if (stalled || !available) {
+            hasFailedFetch = true;
             return stalled || random.nextBoolean()
                     ? stalledFetch
                     : CompletableFuture.failedFuture(new IOException("the store is down"));
