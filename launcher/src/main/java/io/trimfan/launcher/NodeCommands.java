@@ -71,12 +71,14 @@ final class NodeCommands {
         return createJavaCommand(leaf, List.of("-XX:ActiveProcessorCount=" + MAX_LEAF_THREADS), arguments);
     }
 
+    private static long getMemoryMegabytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    }
+
     /** The leaves share half of the memory. By default, each would take a quarter. */
     private long getRowCacheMegabytes() {
-        long totalBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return Math.clamp(
-                (totalBytes >> 20) / 2 / spec.partitionCount() / spec.replicaCount(), 1, MAX_ROW_CACHE_MEGABYTES);
+                getMemoryMegabytes() / 2 / spec.partitionCount() / spec.replicaCount(), 1, MAX_ROW_CACHE_MEGABYTES);
     }
 
     /** A leaf's warm-up depends on whether the roots reuse rows. */
@@ -125,6 +127,7 @@ final class NodeCommands {
                                 .map(this::formatStoreMember)
                                 .collect(joining(",")))
                 .add("--data-directory", layout.getDirectory().getDataDirectory(node))
+                .add("--row-cache-megabytes", Math.max(2, getMemoryMegabytes() / 4 / nodes.size()))
                 .add("--host", Node.HOST)
                 .add("--credentials", layout.getSecrets().findCredentialsFile());
         if (index >= store.countVoters()) {

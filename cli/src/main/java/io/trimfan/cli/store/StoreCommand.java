@@ -19,6 +19,8 @@ import picocli.CommandLine.Option;
 /** {@code trimfan store}. On SIGTERM, a leader first hands over to another voter. */
 @Command(name = "store", description = "Run one node of the replicated feature store in the foreground.")
 public final class StoreCommand implements Callable<Integer> {
+    private static final int MIN_ROW_CACHE_MEGABYTES = 2;
+
     @Option(
             names = "--id",
             paramLabel = "N",
@@ -63,8 +65,8 @@ public final class StoreCommand implements Callable<Integer> {
             paramLabel = "N",
             description =
                     "The limit on the cache of rows, which is outside the heap. Default: a quarter of the memory.")
-    private long rowCacheMegabytes =
-            (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 4) >> 20;
+    private int rowCacheMegabytes = Math.toIntExact(
+            (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 4) >> 20);
 
     // Fault tests lower this, so that short runs purge the log and install snapshots.
     @Option(names = "--snapshot-megabytes", hidden = true)
@@ -77,6 +79,10 @@ public final class StoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (rowCacheMegabytes < MIN_ROW_CACHE_MEGABYTES) {
+            throw invalidArgument(
+                    "--row-cache-megabytes is %d, expected at least %d", rowCacheMegabytes, MIN_ROW_CACHE_MEGABYTES);
+        }
         List<StoreMember> founders = StoreNodeOptions.parseFounders(members);
         StoreNode node = new StoreNode(new StoreNodeOptions(
                 selectSelf(founders),
@@ -84,7 +90,7 @@ public final class StoreCommand implements Callable<Integer> {
                 dataDirectory,
                 host,
                 Credentials.load(credentialsFile),
-                rowCacheMegabytes << 20,
+                (long) rowCacheMegabytes << 20,
                 (long) snapshotMegabytes << 20,
                 !voteGuardDisabled));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));

@@ -38,9 +38,6 @@ public record StoreNodeOptions(
                     "shard=%d, expected 0 to %d",
                     self.shard(), founders.getLast().shard());
         }
-        if (cacheBytes < 0) {
-            throw invalidArgument("cacheBytes=%d, expected at least 0", cacheBytes);
-        }
         if (snapshotBytes < 0) {
             throw invalidArgument("snapshotBytes=%d, expected at least 0", snapshotBytes);
         }

@@ -170,8 +170,11 @@ final class Database implements AutoCloseable {
     /** Atomically stores {@code values} by key, each of which wraps a whole array. An empty value deletes its key. */
     @SuppressWarnings("ByteBufferBackingArray")
     void writeValues(Map<ByteBuffer, byte[]> values) {
+        // In key order, each insertion into the memtable finds most of its search path in the CPU's cache.
+        List<Map.Entry<ByteBuffer, byte[]>> entries = new ArrayList<>(values.entrySet());
+        entries.sort(Map.Entry.comparingByKey());
         try (WriteBatch batch = new WriteBatch()) {
-            for (Map.Entry<ByteBuffer, byte[]> entry : values.entrySet()) {
+            for (Map.Entry<ByteBuffer, byte[]> entry : entries) {
                 byte[] key = entry.getKey().array();
                 if (entry.getValue().length == 0) {
                     batch.delete(key);
