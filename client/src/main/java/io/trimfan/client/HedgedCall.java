@@ -147,8 +147,7 @@ final class HedgedCall<Q, R> {
         }
         // Unless the connection is at fault, the same root would give the same answer, and no sooner.
         boolean acceptsAnyRoot = reason == Reason.STALLED || reason == Reason.UNAVAILABLE;
-        // When all roots are slow, hedges would end after the deadline, and their load would delay the other requests
-        // too.
+        // When all roots are slow, hedges would end after the deadline, and only add load.
         long timeoutNanos = reason.isHedge() ? deadlineNanos - getElapsedNanos() : Long.MAX_VALUE;
         RootConnection connection = pool.selectConnection(
                 Lists.transform(attempts, attempt -> attempt.connection), acceptsAnyRoot, timeoutNanos);

@@ -93,9 +93,9 @@ final class Root {
         return refusalShare > OVERLOADED_REFUSAL_SHARE;
     }
 
-    /** Returns whether nearly all of this root's recent responses took less than {@code timeoutNanos}. */
+    /** Returns whether most of this root's recent responses took less than {@code timeoutNanos}. */
     boolean isLikelyToAnswerWithin(long timeoutNanos) {
-        return latency.getUpperBoundNanos(/* deviationFactor= */ 2) < timeoutNanos;
+        return latency.getUpperBoundNanos(/* deviationFactor= */ 1) < timeoutNanos;
     }
 
     void recordLatency(long latencyNanos) {
