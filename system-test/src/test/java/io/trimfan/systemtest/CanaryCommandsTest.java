@@ -180,16 +180,19 @@ class CanaryCommandsTest {
     }
 
     private static Cli.Result runRollout(String version) {
-        CompletableFuture<Cli.Result> result = CompletableFuture.supplyAsync(() -> cluster.tryCommand(
-                "rollout",
-                "run",
-                "click",
-                "--version",
-                version,
-                "--steps=10,30,50",
-                "--step-duration=0",
-                "--step-timeout=60s",
-                "--force"));
+        // On 2 cores the common pool has one thread, which the HTTP client needs to complete a request.
+        CompletableFuture<Cli.Result> result = CompletableFuture.supplyAsync(
+                () -> cluster.tryCommand(
+                        "rollout",
+                        "run",
+                        "click",
+                        "--version",
+                        version,
+                        "--steps=10,30,50",
+                        "--step-duration=0",
+                        "--step-timeout=60s",
+                        "--force"),
+                Thread.ofPlatform()::start);
         for (int round = 0; !result.isDone(); round++) {
             sendRequests(round);
         }

@@ -121,7 +121,8 @@ class StreamingWritesTest {
         sendChange(WRITE, "'rows':[{'id':10,'likes':0,'shares':0}]");
         Path shares = cluster.writeFile("shares.csv", "id,shares\n" + "10,1\n".repeat(500));
         CompletableFuture<?> load = CompletableFuture.runAsync(
-                () -> cluster.runCommand("features", "load", shares, "--scope=candidate", "--update"));
+                () -> cluster.runCommand("features", "load", shares, "--scope=candidate", "--update"),
+                Thread.ofPlatform()::start);
         for (int likes = 1; likes <= 5; likes++) {
             sendChange(UPDATE, "'rows':[{'id':10,'likes':%d}]".formatted(likes));
         }
