@@ -169,16 +169,43 @@ class TrimmedRowCacheTest {
 
         for (int id = 1; id < 3_000; id += 3) {
             FeatureSnapshot others = createRange(id, id + 3);
-            ReuseDecoder.Result result = link.decoder.decodePayload(SIGNATURE, payload, 1, _ -> {
+            ReuseDecoder.Result result = link.decoder.decodePayload(SIGNATURE, payload, 1, batch -> {
+                byte[] expected = TileReader.rebuildPayload(batch, Long.SIZE);
                 assertThat(otherLink
                                 .sendRows(others, SIGNATURE, selectAll(3))
                                 .report()
                                 .storedAllRows())
                         .isTrue();
+                assertThat(TileReader.rebuildPayload(batch, Long.SIZE)).isEqualTo(expected);
                 return new float[0];
             });
             assertThat(result).isInstanceOf(ReuseDecoder.Scored.class);
         }
+    }
+
+    @Test
+    void pinnedRowsSurviveInsertionsAtEveryPositionOfTheRing() {
+        SplittableRandom random = new SplittableRandom(1);
+        ReuseLink otherLink = new ReuseLink(cache);
+        int scoredCount = 0;
+        for (int frame = 0; frame < 400; frame++) {
+            FeatureSnapshot scored = createSnapshot(1, random.longs(5, 0, 40).toArray());
+            FeatureSnapshot others =
+                    createSnapshot(1, random.longs(random.nextInt(1, 700)).toArray());
+            link.sendRows(scored, SIGNATURE, selectAll(5));
+            MemorySegment payload =
+                    MemorySegment.ofArray(ReuseLink.writePayload(link.preparePayload(scored, SIGNATURE), NO_ROWS, 0));
+
+            ReuseDecoder.Result result = link.decoder.decodePayload(SIGNATURE, payload, 5, batch -> {
+                byte[] expected = TileReader.rebuildPayload(batch, Long.SIZE);
+                otherLink.sendRows(others, SIGNATURE, selectAll(700));
+                assertThat(TileReader.rebuildPayload(batch, Long.SIZE)).isEqualTo(expected);
+                return new float[0];
+            });
+            scoredCount += result instanceof ReuseDecoder.Scored ? 1 : 0;
+        }
+
+        assertThat(scoredCount).isGreaterThan(300);
     }
 
     @Test

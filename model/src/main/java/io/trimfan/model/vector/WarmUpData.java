@@ -62,6 +62,10 @@ final class WarmUpData {
         for (int inputIndex = 0; inputIndex + 3 <= inputs.size(); inputIndex += 7) {
             trees.add(createTree(inputIndex, inputIndex + 3));
         }
+        for (int inputIndex = 0; usesWords && inputIndex < inputs.size(); inputIndex++) {
+            trees.add(new TreeNode.NumericSplit(
+                    inputIndex, Double.POSITIVE_INFINITY, true, createTree(0, 0), createTree(0, 0)));
+        }
         return new TreeEnsemble(signature, precision, inputs, 0, trees, Link.IDENTITY);
     }
 

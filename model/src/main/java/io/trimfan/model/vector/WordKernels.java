@@ -24,8 +24,8 @@ import jdk.incubator.vector.IntVector;
  */
 final class WordKernels {
     // The opcodes of addTrees, a stack machine whose values are columns of leaf values. A selection takes its high
-    // operand in
-    // the rows where element + addend > bound, with the element in the high bits of an int.
+    // operand in the rows where element + addend > bound, with the element in the high bits of an int.
+
     /** Pushes a selection between two constants. */
     static final int SELECT_LEAVES = 0;
 

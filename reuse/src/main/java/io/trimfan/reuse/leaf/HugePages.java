@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 final class HugePages {
     static final long PAGE_SIZE = 2 << 20;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_NOHUGEPAGE = 15;
     private static final int MADV_POPULATE_WRITE = 23;
 
     private static final MethodHandle ALIGNED_ALLOC =
@@ -39,6 +40,15 @@ final class HugePages {
 
     /** Returns uninitialized memory that lives as long as {@code arena}. A page is committed at its first access. */
     static MemorySegment reserveMemory(Arena arena, long size) {
+        return reservePages(arena, size, MADV_HUGEPAGE);
+    }
+
+    /** Equals {@link #reserveMemory} for memory that fills slowly and in order, whose page faults should be short. */
+    static MemorySegment reserveSmallPages(Arena arena, long size) {
+        return reservePages(arena, size, MADV_NOHUGEPAGE);
+    }
+
+    private static MemorySegment reservePages(Arena arena, long size, int advice) {
         if (size < PAGE_SIZE) {
             return arena.allocate(size, Prefetch.CACHE_LINE_SIZE);
         }
@@ -47,7 +57,7 @@ final class HugePages {
         if (address.equals(MemorySegment.NULL)) {
             throw new OutOfMemoryError("aligned_alloc failed for size=" + roundedSize);
         }
-        callFunction(MADVISE, address, roundedSize, MADV_HUGEPAGE);
+        callFunction(MADVISE, address, roundedSize, advice);
         return address.reinterpret(size, arena, memory -> callFunction(FREE, memory));
     }
 

@@ -95,7 +95,6 @@ final class RowDeriver {
 
     /** Sets {@code addresses} to the base rows, or 0. Each level has its own loop, so that cache misses overlap. */
     private void findBaseRows(RowIndex index, int baseTag, int count) {
-        index.prefetchSlots(baseTag, hashes, 0, count, lines);
         index.guessRows(baseTag, hashes, 0, count, addresses);
         int lineCount = 0;
         for (int row = 0; row < count; row++) {

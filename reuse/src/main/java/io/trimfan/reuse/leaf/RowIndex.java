@@ -1,5 +1,8 @@
 package io.trimfan.reuse.leaf;
 
+import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.LONG;
+import static io.trimfan.core.NativeMemory.boundAddress;
 import static io.trimfan.reuse.leaf.SlotTable.EMPTY;
 
 import io.trimfan.reuse.ReuseFormat;
@@ -29,7 +32,7 @@ final class RowIndex {
         tables = new SlotTable[(int) Math.ceilDiv(size, MAX_TABLE_SIZE)];
         int slotCount = (int) (size / tables.length / Long.BYTES);
         Arrays.setAll(tables, index -> new SlotTable(address + (long) index * slotCount * Long.BYTES, slotCount));
-        scratch = arena.allocate((slotCount / 2 + 1L) * Long.BYTES);
+        scratch = arena.allocate((slotCount / 4 + 1L) * Long.BYTES);
         maxRowCount = size / Long.BYTES / 4 * 3;
         baseAddress = firstRowAddress - RowMemory.ALIGNMENT;
     }
@@ -43,7 +46,7 @@ final class RowIndex {
         return getTable(RowMemory.getHash(row)).isFull();
     }
 
-    /** Overwrites {@code count} elements of {@code addresses}. */
+    /** Loads the home slot of each hash, and writes its address to {@code addresses}. */
     void prefetchSlots(int tag, long[] hashes, int firstHash, int count, long[] addresses) {
         for (int index = 0; index < count; index++) {
             long hash = hashes[firstHash + index];
@@ -58,11 +61,16 @@ final class RowIndex {
      * caller can overlap those cache misses too.
      */
     void guessRows(int tag, long[] hashes, int firstHash, int count, long[] rows) {
+        prefetchSlots(tag, hashes, firstHash, count, rows);
         for (int index = 0; index < count; index++) {
             long hash = hashes[firstHash + index];
-            SlotTable table = getTable(hash);
             int key = getKey(tag, hash);
-            rows[index] = getAddress(table.getSlot(table.findKey(key, table.getHomeIndex(key))));
+            long slot = ALL.get(LONG, boundAddress(rows[index]));
+            if (SlotTable.getKey(slot) != key) {
+                SlotTable table = getTable(hash);
+                slot = table.getSlot(table.findKey(key, table.getHomeIndex(key)));
+            }
+            rows[index] = getAddress(slot);
         }
     }
 

@@ -37,10 +37,10 @@ final class RowResolver {
         int row = 0;
         for (int first = 0; first < cachedCount; first += BLOCK_ROW_COUNT) {
             int count = Math.min(BLOCK_ROW_COUNT, cachedCount - first);
-            ring.getIndex().prefetchSlots(tag, frame.getHashes(), first, count, lines);
             ring.getIndex().guessRows(tag, frame.getHashes(), first, count, guesses);
             prefetchHeaders(count);
-            row = addCachedRows(frame, ring, tag, first, count, row);
+            checkGuesses(ring, tag, frame.getHashes(), first, count);
+            row = addCachedRows(frame.getInlineRows(), count, row);
         }
         addInlineRows(frame);
         Bytes.checkSize(totalSize);
@@ -82,25 +82,40 @@ final class RowResolver {
         RowPrefetcher.loadLines(lines, lineCount);
     }
 
-    /** Checks a block of guesses, which are for the rows from {@code firstRow} that are not inline. Returns the next row. */
-    private int addCachedRows(ReuseFrame frame, RowRing ring, int tag, int firstHash, int count, int firstRow) {
-        long[] hashes = frame.getHashes();
-        BitSet inlineRows = frame.getInlineRows();
-        int row = firstRow;
-        for (int index = 0; index < count; index++, row++) {
-            while (inlineRows.get(row)) {
-                row++;
-            }
+    /** Replaces the wrong ones of a block of guesses, and marks the found rows as referenced. */
+    private void checkGuesses(RowRing ring, int tag, long[] hashes, int firstHash, int count) {
+        long tailAddress = ring.getTailAddress();
+        long oldest = oldestRow;
+        for (int index = 0; index < count; index++) {
             long address = guesses[index];
             if (address != 0 && !RowIndex.matchesRow(address, tag, hashes[firstHash + index])) {
                 address = ring.getIndex().findRow(tag, hashes[firstHash + index]);
+                guesses[index] = address;
             }
-            if (address == 0) {
+            if (address != 0) {
+                ring.markReferenced(address);
+                // As an unsigned distance, a row before the tail is newer than all rows after it.
+                if (oldest == RowRing.NO_ROW || Long.compareUnsigned(address - tailAddress, oldest - tailAddress) < 0) {
+                    oldest = address;
+                }
+            }
+        }
+        oldestRow = oldest;
+    }
+
+    /** Adds a block of checked guesses, which are for the rows from {@code firstRow} that are not inline. Returns the next row. */
+    private int addCachedRows(BitSet inlineRows, int count, int firstRow) {
+        int row = firstRow;
+        int nextInlineRow = inlineRows.nextSetBit(row);
+        for (int index = 0; index < count; index++, row++) {
+            if (row == nextInlineRow) {
+                row = inlineRows.nextClearBit(row);
+                nextInlineRow = inlineRows.nextSetBit(row);
+            }
+            if (guesses[index] == 0) {
                 missingRows.set(row);
             } else {
-                ring.markReferenced(address);
-                oldestRow = ring.selectOlderRow(oldestRow, address);
-                addRow(row, address);
+                addRow(row, guesses[index]);
             }
         }
         return row;

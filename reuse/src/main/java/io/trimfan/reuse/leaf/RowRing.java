@@ -26,6 +26,9 @@ final class RowRing {
     private static final int GAP_DIVISOR = 16;
     private static final long MAX_GAP_SIZE = 4 << 20;
 
+    /** After a rollout, rows arrive about as fast as a virtual machine commits pages. */
+    private static final long MAX_COMMIT_LEAD = 32 << 20;
+
     private final MemorySegment memory;
     private final long capacity;
     private final RowIndex index;
@@ -41,7 +44,7 @@ final class RowRing {
     private boolean wrapped;
     private long committedSize;
 
-    /** The first huge page that is not committed yet, which is requested once the head is within half a page of it. */
+    /** The first huge page that is not committed yet. */
     private long nextPageOffset = HugePages.PAGE_SIZE;
 
     /** {@code evictionListener} receives the address of each row when it leaves the index. */
@@ -73,11 +76,9 @@ final class RowRing {
         return pins.stream().anyMatch(pin -> pin.get() != 0);
     }
 
-    /** Returns the row that the tail reaches first. A pin on it keeps both in place. */
-    long selectOlderRow(long row, long otherRow) {
-        // As an unsigned distance, a row before the tail is newer than all rows after it.
-        long tailAddress = memory.address() + tail;
-        return row != NO_ROW && Long.compareUnsigned(row - tailAddress, otherRow - tailAddress) < 0 ? row : otherRow;
+    /** Returns the address of the oldest row. A pin on a row also keeps all newer ones in place. */
+    long getTailAddress() {
+        return memory.address() + tail;
     }
 
     /** Spares a cached row from its next eviction. Threads that only read the ring may call this concurrently. */
@@ -124,10 +125,10 @@ final class RowRing {
 
     /** Whether appending {@code size} bytes would make the head overwrite or skip a pinned row. */
     private boolean isHeadPinned(int size) {
-        boolean wraps = head + size > capacity;
+        int wrappedSize = head + size > capacity ? size : 0;
         for (int index = 0; index < pins.size(); index++) {
             long offset = pins.get(index).get() - memory.address();
-            if (offset >= 0 && ((offset >= head && offset < head + size) || (wraps && offset < size))) {
+            if (Long.compareUnsigned(offset - head, size) < 0 || Long.compareUnsigned(offset, wrappedSize) < 0) {
                 return true;
             }
         }
@@ -170,7 +171,7 @@ final class RowRing {
         MemorySegment.copy(NativeMemory.ALL, source, memory, head, size);
         head += size;
         committedSize = Math.max(committedSize, head);
-        if (head > nextPageOffset - HugePages.PAGE_SIZE / 2
+        if (head + Math.min(head, MAX_COMMIT_LEAD) > nextPageOffset
                 && nextPageOffset + HugePages.PAGE_SIZE <= memory.byteSize()) {
             HugePages.commitPagesInBackground(memory.address() + nextPageOffset, HugePages.PAGE_SIZE);
             nextPageOffset += HugePages.PAGE_SIZE;

@@ -8,7 +8,7 @@ import java.lang.foreign.MemorySegment;
 
 /**
  * One part of a {@link RowIndex}: slots with linear probing, whose high 32 bits are their key. It uses only a prefix of its
- * memory, which doubles as it fills, because a lookup in fewer pages needs a shorter page walk. Not thread-safe.
+ * memory, which doubles when a quarter full, because a lookup in fewer pages needs a shorter page walk. Not thread-safe.
  */
 final class SlotTable {
     static final long EMPTY = 0;
@@ -60,7 +60,7 @@ final class SlotTable {
     void putSlot(int index, long slot, MemorySegment scratch) {
         usedCount += getSlot(index) == EMPTY ? 1 : 0;
         setSlot(index, slot);
-        if (usedCount > slotCount / 2 && slotCount < maxSlotCount) {
+        if (usedCount > slotCount / 4 && slotCount < maxSlotCount) {
             growTable(scratch);
         }
     }
@@ -98,7 +98,7 @@ final class SlotTable {
         }
     }
 
-    private static int getKey(long slot) {
+    static int getKey(long slot) {
         return (int) (slot >>> Integer.SIZE);
     }
 

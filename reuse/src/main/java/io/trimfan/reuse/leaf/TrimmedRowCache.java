@@ -172,7 +172,7 @@ public final class TrimmedRowCache implements AutoCloseable {
     private ChangeJournal createJournal() {
         checkOpen();
         MemorySegment memory = sections.size() < MAX_SIGNATURE_COUNT
-                ? HugePages.reserveMemory(arena, journalSize)
+                ? HugePages.reserveSmallPages(arena, journalSize)
                 : sections.pollFirstEntry().getValue().journal.releaseMemory();
         return new ChangeJournal(memory, random.nextLong() >>> 2);
     }
