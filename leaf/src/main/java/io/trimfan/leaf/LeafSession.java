@@ -58,6 +58,7 @@ public final class LeafSession implements LinkListener {
     private boolean idle = true;
     private int protocolVersion;
     private long lastScoringNanos;
+    private long lastQueueNanos;
     private @Nullable ServingState announcedState;
     private @Nullable Signature unionSignature;
     private @Nullable Signature signatureWithinUnion;
@@ -91,7 +92,7 @@ public final class LeafSession implements LinkListener {
             return;
         }
         switch (message) {
-            case ScoreRequest request -> getLink().send(answerRequest(request, state));
+            case ScoreRequest request -> handleRequest(request, state);
             case Message.ObsoleteRequest request ->
                 getLink().send(new MissingRows(request.requestId(), new BitSet(0), null));
             case Ping ping -> {
@@ -169,11 +170,19 @@ public final class LeafSession implements LinkListener {
         }
     }
 
-    private Message answerRequest(ScoreRequest request, ServingState state) {
+    private void handleRequest(ScoreRequest request, ServingState state) {
         long startNanos = getNanoTime();
-        if (queueDelay.recordFrame(request.sentNanos(), startNanos) > MICROSECONDS.toNanos(request.timeoutMicros())) {
-            return rejectRequest(request, RejectionReason.EXPIRED);
-        }
+        long delayNanos = queueDelay.recordFrame(request.sentNanos(), startNanos);
+        BusyPeriod busyPeriod = roots.getBusyPeriod();
+        lastQueueNanos = Math.min(delayNanos, busyPeriod.startFrame(startNanos));
+        boolean expired = delayNanos > MICROSECONDS.toNanos(request.timeoutMicros());
+        Message answer =
+                expired ? rejectRequest(request, RejectionReason.EXPIRED) : answerRequest(request, state, startNanos);
+        getLink().send(answer);
+        busyPeriod.finishFrame(getNanoTime());
+    }
+
+    private Message answerRequest(ScoreRequest request, ServingState state, long startNanos) {
         LoadedModel model = state.findModel(request.signatureId(), request.versionId());
         if (model != null) {
             return scoreRequest(request, model, model.getSignature(), startNanos);
@@ -228,7 +237,8 @@ public final class LeafSession implements LinkListener {
                 model.getSignature().getId(),
                 scores,
                 report,
-                protocolVersion < Message.USER_CANARY_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastScoringNanos));
+                protocolVersion < Message.USER_CANARY_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastScoringNanos),
+                protocolVersion < Message.DELTA_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastQueueNanos));
     }
 
     private Message rejectRequest(ScoreRequest request, RejectionReason reason) {

@@ -34,6 +34,7 @@ import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.ScoreRequest;
+import io.trimfan.transport.MessageCodec;
 import io.trimfan.transport.Payload;
 import io.trimfan.transport.netty.EventLoopScheduler;
 import io.trimfan.transport.netty.EventLoops;
@@ -103,8 +104,10 @@ final class LeafWarmUp implements LinkListener {
         frames.addAll(Collections.nCopies(4, generateRequest(model, 200, 0.9)));
         if (expectsRowReuse) {
             for (ReuseWarmUp.Request request : ReuseWarmUp.createRequests(signature)) {
-                frames.addAll(
-                        Collections.nCopies(2, createRequest(model, true, request.rowCount(), request.payload())));
+                frames.add(createRequest(model, true, request.rowCount(), request.payload()));
+            }
+            for (ReuseWarmUp.Request request : ReuseWarmUp.createRequests(signature, signature)) {
+                frames.add(createRequest(model, true, request.rowCount(), request.payload()));
             }
         }
         frames.add(generateRequest(model, 0, 0));
@@ -162,6 +165,13 @@ final class LeafWarmUp implements LinkListener {
         exchangeFrame();
         exchangeFrame();
         sendMessage(createDeployment(model));
+        // The first message of another type would deoptimize the encoder.
+        for (Message message : List.of(
+                new Message.Standby(MINIMAL_MODEL.getStandbyAnnouncement()),
+                new Message.Standby(null),
+                new Message.PauseNotice(false))) {
+            MessageCodec.encode(message).joinBuffers().release();
+        }
     }
 
     private DesiredState createDeployment(LoadedModel deployed) {

@@ -13,12 +13,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The connections on which a root has acknowledged that this leaf serves. Thread-safe. */
+/** What a leaf's connections share: which roots have acknowledged that it serves, and how busy its threads are. Thread-safe. */
 public final class RootConnections {
     /** Lets the roots read a {@link PauseNotice}, and the leaf answer the frames that they sent before. */
     private static final Duration NOTICE_PERIOD = Duration.ofMillis(200);
 
     private final Map<Link, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
+    private final Map<Thread, BusyPeriod> busyPeriods = new ConcurrentHashMap<>();
+
+    /** Returns the period that all connections of the calling thread share. */
+    BusyPeriod getBusyPeriod() {
+        return busyPeriods.computeIfAbsent(Thread.currentThread(), _ -> new BusyPeriod());
+    }
 
     void addConnection(Link link, Acknowledgement acknowledgement) {
         acknowledgements.put(link, acknowledgement);

@@ -223,6 +223,21 @@ class LeafSessionTest {
                 .endsWith(new Message.Ping(0), new Rejection(REQUEST_ID, RejectionReason.EXPIRED));
     }
 
+    @Test
+    void replyCountsOnlyTheDelayDuringWhichTheLeafWasBusy() {
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
+        session.onMessage(new Message.Ping(0), 0);
+        long frameNanos = BusyPeriod.MIN_IDLE_NANOS / 2;
+        for (int index = 0; index < 3; index++) {
+            scheduler.schedule(
+                    30_000_000 + index * frameNanos,
+                    () -> session.onMessage(createRequest(LIKES, ANY_VERSION, 0, 5), 0));
+        }
+        scheduler.advanceToMillis(40);
+
+        assertThat(link.getLatest(ScoreReply.class).queueNanos()).isEqualTo(2 * frameNanos);
+    }
+
     private void completeHandshake(int protocolVersion) {
         session.onMessage(new Hello(1, protocolVersion, IDENTITY, TOKEN), 0);
     }

@@ -26,7 +26,7 @@ public sealed interface Message {
     /** The first protocol version with {@link Acknowledgement} and {@link PauseNotice}. */
     int ACKNOWLEDGEMENT_PROTOCOL_VERSION = 3;
 
-    /** The first protocol version in which a reuse payload may have a delta. */
+    /** The first protocol version in which a reuse payload may have a delta, and a reply has the time in the leaf's queue. */
     int DELTA_PROTOCOL_VERSION = 4;
 
     /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
@@ -142,6 +142,7 @@ public sealed interface Message {
      *
      * @param cacheReport null unless the request had a reuse payload
      * @param scoringNanos the time that the model took, or 0 before protocol version 3
+     * @param queueNanos the time that the frame waited for the leaf's thread, or 0 before protocol version 4
      */
     @SuppressWarnings("ArrayRecordComponent") // Boxed scores would cost an allocation per candidate.
     record ScoreReply(
@@ -151,7 +152,8 @@ public sealed interface Message {
             SignatureId signatureId,
             float[] scores,
             @Nullable CacheReport cacheReport,
-            int scoringNanos)
+            int scoringNanos,
+            int queueNanos)
             implements Answer {
         public ScoreReply(
                 long requestId,
@@ -160,7 +162,7 @@ public sealed interface Message {
                 SignatureId signatureId,
                 float[] scores,
                 @Nullable CacheReport cacheReport) {
-            this(requestId, model, version, signatureId, scores, cacheReport, 0);
+            this(requestId, model, version, signatureId, scores, cacheReport, 0, 0);
         }
     }
 

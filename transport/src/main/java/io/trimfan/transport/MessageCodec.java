@@ -125,8 +125,8 @@ public final class MessageCodec {
                 fields.writeLongLE(reply.requestId());
                 SignatureCodec.writeId(fields, reply.signatureId());
                 writeReport(reply.cacheReport(), fields, body);
-                if (reply.scoringNanos() != 0) {
-                    fields.writeIntLE(reply.scoringNanos());
+                if (reply.scoringNanos() != 0 || reply.queueNanos() != 0) {
+                    fields.writeIntLE(reply.scoringNanos()).writeIntLE(reply.queueNanos());
                 }
                 writeString(body, reply.model());
                 writeString(body, reply.version());
@@ -209,8 +209,16 @@ public final class MessageCodec {
         SignatureId signatureId = SignatureCodec.readId(fields);
         CacheReport report = readReport(fields, body, true);
         int scoringNanos = fields.isReadable() ? fields.readIntLE() : 0;
+        int queueNanos = fields.isReadable() ? fields.readIntLE() : 0;
         return new ScoreReply(
-                requestId, readString(body), readString(body), signatureId, readScores(body), report, scoringNanos);
+                requestId,
+                readString(body),
+                readString(body),
+                signatureId,
+                readScores(body),
+                report,
+                scoringNanos,
+                queueNanos);
     }
 
     private static MissingRows readMissingRows(ByteBuf fields, ByteBuf body) {

@@ -183,7 +183,9 @@ class MessageCodecTest {
                         "7",
                         SIGNATURE.getId(),
                         new float[] {random.nextFloat(), -0f},
-                        report),
+                        report,
+                        random.nextInt(2),
+                        random.nextInt(2)),
                 new SignatureMismatch(random.nextLong(), SIGNATURE),
                 new Rejection(random.nextLong(), RejectionReason.EXPIRED),
                 new Ping(random.nextLong()));

@@ -82,7 +82,7 @@ public final class ReuseWarmUp {
     }
 
     /** With a {@code base}, each request has a delta of every fourth row. */
-    private static List<Request> createRequests(Signature signature, @Nullable Signature base) {
+    public static List<Request> createRequests(Signature signature, @Nullable Signature base) {
         List<GroupLayout> layouts = ReuseFormat.createLayouts(signature);
         return layouts.isEmpty()
                 ? List.of()

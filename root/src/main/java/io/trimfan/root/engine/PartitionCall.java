@@ -131,8 +131,8 @@ final class PartitionCall implements Attempt.Listener {
         HedgePolicy policy = replicas.getHedgePolicy();
         long delayNanos = policy.getDelayNanos(other.getDetector().estimateLatencyNanos(nowNanos), timeoutNanos);
         // A leaf in slow start may need a much larger frame than the one that is late.
-        boolean isOtherWarm =
-                other.getSlowStartProgress(nowNanos) >= latest.getConnection().getSlowStartProgress(nowNanos) / 2;
+        boolean isOtherWarm = other.getSlowStart().getShare()
+                >= latest.getConnection().getSlowStart().getShare() / 2;
         if (latest.getConnection().getDetector().isSuspected(nowNanos, timeoutNanos)) {
             startAttempt(other, AttemptKind.FAILOVER);
         } else if (allowsHedge

@@ -18,7 +18,6 @@ import io.trimfan.root.scoring.ScoreResult;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -89,13 +88,12 @@ final class ScoringRequest implements FanOut.Listener {
 
     /** One draw applies to all partitions, so that few requests fetch the values that any cold leaf lacks. */
     private void selectAvoidedLeaves() {
-        double minProgress = new SplittableRandom(requestId).nextDouble();
+        double minShare = worker.connections().drawMinShare();
         for (PartitionTarget target : targets) {
             // The user's version may be on no other replica.
             if (target.getUserVersion() == null) {
-                avoidedLeafIds.addAll(worker.connections()
-                        .getReplicaSet(target.partition())
-                        .findColdLeafIds(minProgress, fetchNanos));
+                avoidedLeafIds.addAll(
+                        worker.connections().getReplicaSet(target.partition()).findColdLeafIds(minShare, fetchNanos));
             }
         }
     }

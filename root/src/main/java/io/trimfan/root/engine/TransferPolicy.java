@@ -197,6 +197,7 @@ final class TransferPolicy {
         if (requiredBytes > MAX_REQUIRED_BYTES
                 || minSize > MAX_HIT_RATIO * requiredBytes
                 || rows.estimateSize(rows.getKeys().getRowCount()) > MAX_MISS_RATIO * requiredBytes) {
+            connection.getSlowStart().recordPlainAttempt(requiredBytes);
             return null;
         }
         if (requestCount.get() <= START_REQUEST_COUNT) {
@@ -215,6 +216,7 @@ final class TransferPolicy {
         long size =
                 rows.estimateSize(unknownRows.cardinality() - (probe ? expectedHitCount : 0)) + (probe ? minSize : 0);
         size += (probe ? 2 : 1) * estimateDeltaSize(rows, delta, payloads);
+        connection.getSlowStart().recordAttempt(size, requiredBytes);
         if (size > requiredBytes / 2) {
             largeFrameNanos.put(new Recipient(connection.getLeafId(), signature.getId()), nowNanos);
         }

@@ -2,6 +2,7 @@ package io.trimfan.root.replica;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.AtomicDouble;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
@@ -35,6 +36,7 @@ public final class ClusterView {
     private final RunningCanaries canaries = new RunningCanaries();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, HedgePolicy> hedgePolicies = new ConcurrentHashMap<>();
+    private final Map<String, AtomicDouble> frameSizeRatios = new ConcurrentHashMap<>();
     private final Map<String, SlowReplicas> slowReplicas = new ConcurrentHashMap<>();
     private final Map<String, ByteBudget> byteBudgets = new ConcurrentHashMap<>();
 
@@ -71,6 +73,7 @@ public final class ClusterView {
         }
         Set<String> leafIds = state.leaves().stream().map(LeafEndpoint::leafId).collect(Collectors.toSet());
         byteBudgets.keySet().retainAll(leafIds);
+        frameSizeRatios.keySet().retainAll(leafIds);
         records.mergeState(new DesiredState(state.topology(), null));
         for (Deployment deployment : state.deployments().values()) {
             records.mergeState(new DesiredState(state.topology(), deployment));
@@ -132,6 +135,10 @@ public final class ClusterView {
 
     HedgePolicy getHedgePolicy(String partition) {
         return hedgePolicies.computeIfAbsent(partition, _ -> new HedgePolicy());
+    }
+
+    SlowStart createSlowStart(String leafId) {
+        return new SlowStart(frameSizeRatios.computeIfAbsent(leafId, _ -> new AtomicDouble(1)));
     }
 
     SlowReplicas getSlowReplicas(String partition) {

@@ -48,8 +48,6 @@ public final class LeafConnection implements LinkListener {
     static final long HEARTBEAT_INTERVAL_NANOS = SECONDS.toNanos(3);
     static final long SLOW_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-    static final long SLOW_START_NANOS = SECONDS.toNanos(5);
-
     private final WorkerContext context;
     private final LeafIdentity identity;
     private final ByteBudget byteBudget;
@@ -59,6 +57,7 @@ public final class LeafConnection implements LinkListener {
     private final PendingRequests pendingRequests = new PendingRequests();
     private final FailureDetector detector;
     private final UnansweredBytes unansweredBytes;
+    private final SlowStart slowStart;
     private @Nullable Link link;
     private @Nullable Announcement announcement;
     private @Nullable Announcement standbyVersion;
@@ -67,7 +66,6 @@ public final class LeafConnection implements LinkListener {
     private @Nullable DesiredState leafState;
     private @Nullable Signature definedUnion;
     private @Nullable Signature latestSignature;
-    private long signatureNanos;
     private boolean established;
     private boolean pingPending;
     private boolean suspected;
@@ -79,6 +77,7 @@ public final class LeafConnection implements LinkListener {
         this.identity = identity;
         this.closeListener = closeListener;
         byteBudget = context.view().getByteBudget(identity.leafId(), context.workerCount());
+        slowStart = context.view().createSlowStart(identity.leafId());
         handshake = new Handshake(identity);
         queue = context.admission().getPartitionQueue(identity.partition());
         unansweredBytes = new UnansweredBytes(context.admission().getLinkBacklog());
@@ -167,15 +166,18 @@ public final class LeafConnection implements LinkListener {
         return pausing || detector.isSuspected(nowNanos);
     }
 
-    /**
-     * Returns a value that rises from 0 to 1 after the leaf has announced its signature. Its row cache may be cold meanwhile, and
-     * its frames ten times their usual size.
-     */
-    public double getSlowStartProgress(long nowNanos) {
-        long ageNanos = nowNanos - signatureNanos;
-        return ageNanos >= SLOW_START_NANOS || !acceptsReusePayloads() || isLocal()
-                ? 1
-                : (double) Math.max(0, ageNanos) / SLOW_START_NANOS;
+    public SlowStart getSlowStart() {
+        return slowStart;
+    }
+
+    /** Whether the leaf is serving, and a cold row cache would cost network bandwidth. */
+    boolean needsSlowStart() {
+        return announcement != null && acceptsReusePayloads() && !isLocal();
+    }
+
+    /** Estimates the latency without the wait in the leaf's queue. */
+    long estimateUnqueuedLatencyNanos(long nowNanos) {
+        return Math.round(detector.estimateLatencyNanos(nowNanos) * (1 - unansweredBytes.getQueuedFraction()));
     }
 
     Health getHealth(long nowNanos) {
@@ -298,11 +300,12 @@ public final class LeafConnection implements LinkListener {
 
     private void replaceAnnouncement(@Nullable Announcement replacement) {
         latestSignature = getSignature(replacement);
-        if (!Objects.equals(latestSignature, getSignature(announcement))) {
-            signatureNanos = context.scheduler().getNanoTime();
-        }
+        boolean hasNewSignature = !Objects.equals(latestSignature, getSignature(announcement));
         context.view().replaceSignature(getSignature(announcement), latestSignature);
         announcement = replacement;
+        if (hasNewSignature && needsSlowStart()) {
+            slowStart.restart(context.scheduler().getNanoTime());
+        }
         if (!established) {
             established = true;
             detector.recordUntimedAnswer(context.scheduler().getNanoTime());
@@ -344,6 +347,7 @@ public final class LeafConnection implements LinkListener {
                     request.frameLength,
                     request.sentNanos,
                     answer instanceof ScoreReply reply ? reply.scoringNanos() : 0,
+                    answer instanceof ScoreReply reply ? reply.queueNanos() : 0,
                     nowNanos);
         }
         switch (answer) {

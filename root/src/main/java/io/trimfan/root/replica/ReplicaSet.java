@@ -42,6 +42,7 @@ public final class ReplicaSet {
     private final List<Replica> replicas = new ArrayList<>();
     private Set<LeafEndpoint> registeredEndpoints = Set.of();
     private int subsetSize = MIN_SUBSET_SIZE;
+    private long linkLatencyNanos;
 
     ReplicaSet(WorkerContext context, String partition, int rootOrdinal) {
         partitionHash = partition.hashCode();
@@ -70,8 +71,8 @@ public final class ReplicaSet {
                     || !filter.test(connection)) {
                 continue;
             }
-            double cost = computeCost(connection, nowNanos) * getCostFactor(seed, index);
-            cost *= avoidedLeafIds.contains(connection.getLeafId()) ? SLOW_START_COST_FACTOR : 1;
+            double cost = computeCost(connection, avoidedLeafIds.contains(connection.getLeafId()), nowNanos)
+                    * getCostFactor(seed, index);
             boolean suspected = connection.isEjected(nowNanos);
             if (suspected == bestSuspected ? cost < bestCost : bestSuspected) {
                 best = connection;
@@ -94,8 +95,8 @@ public final class ReplicaSet {
         return connections;
     }
 
-    /** Returns the leaves whose slow start is below {@code minProgress}, or none if no other leaf is serving. */
-    public List<String> findColdLeafIds(double minProgress, long nowNanos) {
+    /** Returns the leaves whose {@linkplain SlowStart share} is below {@code minShare}, or none if no other leaf is serving. */
+    public List<String> findColdLeafIds(double minShare, long nowNanos) {
         List<String> coldLeafIds = new ArrayList<>();
         boolean hasWarmLeaf = false;
         for (Replica replica : replicas) {
@@ -103,7 +104,7 @@ public final class ReplicaSet {
             if (connection == null || connection.getAnnouncement() == null) {
                 continue;
             }
-            if (connection.getSlowStartProgress(nowNanos) < minProgress) {
+            if (connection.getSlowStart().getShare() < minShare) {
                 coldLeafIds.add(connection.getLeafId());
             } else {
                 hasWarmLeaf |= !connection.isEjected(nowNanos);
@@ -128,6 +129,21 @@ public final class ReplicaSet {
     boolean isStalled(long nowNanos) {
         return findMinLatencyNanos(nowNanos) > LATENCY_FLOOR_NANOS
                 && replicas.stream().anyMatch(replica -> replica.getHealth() == Health.EJECTED);
+    }
+
+    void setLinkLatencyNanos(long latencyNanos) {
+        linkLatencyNanos = latencyNanos;
+    }
+
+    List<SlowStart> listSlowStarts() {
+        List<SlowStart> slowStarts = new ArrayList<>();
+        for (Replica replica : replicas) {
+            LeafConnection connection = replica.getConnection();
+            if (connection != null && connection.needsSlowStart()) {
+                slowStarts.add(connection.getSlowStart());
+            }
+        }
+        return slowStarts;
     }
 
     List<Replica> getReplicas() {
@@ -192,9 +208,15 @@ public final class ReplicaSet {
     }
 
     /** The latency is squared, so that a quick replica with a few pending requests still beats an idle slow one. */
-    private static double computeCost(LeafConnection connection, long nowNanos) {
-        double latencyNanos = (double) estimateLatencyNanos(connection, nowNanos);
-        return (connection.getPendingCount() + 1) * latencyNanos * latencyNanos;
+    private double computeCost(LeafConnection connection, boolean isCold, long nowNanos) {
+        // A cold leaf gets few calls, so its latency does not show a backlog on the link, which its frames would add
+        // to.
+        double latencyNanos =
+                (double) Math.max(estimateLatencyNanos(connection, nowNanos), isCold ? linkLatencyNanos : 0);
+        return (isCold ? SLOW_START_COST_FACTOR : 1)
+                * (connection.getPendingCount() + 1.0)
+                * latencyNanos
+                * latencyNanos;
     }
 
     private static long estimateLatencyNanos(LeafConnection connection, long nowNanos) {

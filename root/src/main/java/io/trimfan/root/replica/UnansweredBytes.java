@@ -13,6 +13,10 @@ final class UnansweredBytes {
     private long byteCount;
     private long minRoundTripNanos = Long.MAX_VALUE;
     private boolean counted = true;
+    private long backlogBytes;
+
+    /** The part of the latest answer's latency that was spent in the leaf's queue, and so the part of the bytes that wait there. */
+    private double queuedFraction;
 
     UnansweredBytes(LinkBacklog backlog) {
         this.backlog = backlog;
@@ -23,26 +27,31 @@ final class UnansweredBytes {
         addBytes(frameLength, nowNanos);
     }
 
-    /** {@code scoringNanos} is the part of the latency that the leaf reports as its own, during which the link is free. */
-    void recordAnswer(int frameLength, long sentNanos, long scoringNanos, long nowNanos) {
+    /** {@code scoringNanos} and {@code queueNanos} are the parts of the latency that the leaf reports as its own, during which the link is free. */
+    void recordAnswer(int frameLength, long sentNanos, long scoringNanos, long queueNanos, long nowNanos) {
         long leafNanos = Math.clamp(scoringNanos, 0, Math.max(0, nowNanos - sentNanos));
         minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - sentNanos - leafNanos);
         backlog.recordDelivery(frameLength, minRoundTripNanos + leafNanos, nowNanos);
+        queuedFraction = Math.clamp((double) queueNanos / Math.max(1, nowNanos - sentNanos), 0, 1);
         addBytes(-frameLength, nowNanos);
+    }
+
+    double getQueuedFraction() {
+        return queuedFraction;
     }
 
     /** Adds this connection's bytes to the backlog, or removes them. */
     void setCounted(boolean newCounted, long nowNanos) {
         if (newCounted != counted) {
             counted = newCounted;
-            backlog.addBytes(counted ? byteCount : -byteCount, nowNanos);
+            addBytes(0, nowNanos);
         }
     }
 
     private void addBytes(int addedCount, long nowNanos) {
         byteCount += addedCount;
-        if (counted) {
-            backlog.addBytes(addedCount, nowNanos);
-        }
+        long newBacklogBytes = counted ? Math.round(byteCount * (1 - queuedFraction)) : 0;
+        backlog.addBytes(newBacklogBytes - backlogBytes, nowNanos);
+        backlogBytes = newBacklogBytes;
     }
 }

@@ -1,17 +1,12 @@
 package io.trimfan.root.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.LeafEndpoint;
-import io.trimfan.core.feature.Feature;
-import io.trimfan.core.feature.Scope;
-import io.trimfan.core.feature.ValueType;
 import io.trimfan.root.scoring.RootStatus.Health;
 import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
 import io.trimfan.transport.Message;
@@ -180,16 +175,12 @@ class ReplicaSetTest {
     }
 
     @Test
-    void shareOfALeafWithANewSignatureRisesGradually() {
-        worker.scheduler.advanceToMillis(NANOSECONDS.toMillis(LeafConnection.SLOW_START_NANOS));
-        Signature signature = Signature.of(List.of(Feature.of("views", Scope.CANDIDATE, ValueType.INT32)));
-        worker.connections.get("d").onMessage(new Message.Announcement(2, "click", "v2", signature), 0);
-
-        nowNanos = worker.scheduler.getNanoTime();
-        assertThat(countSelections()).containsOnlyKeys("e", "a");
-        nowNanos += LeafConnection.SLOW_START_NANOS / 2;
+    void shareOfAColdLeafRisesAsItsFramesShrink() {
+        recordFrameSize(10, "e", "a");
+        assertThat(countSelections().getOrDefault("d", 0L)).isLessThan(10);
+        recordFrameSize(16, "d");
         assertThat(countSelections().get("d")).isBetween(120L, 220L);
-        nowNanos += LeafConnection.SLOW_START_NANOS / 2;
+        recordFrameSize(12, "d");
         assertThat(countSelections().get("d")).isBetween(280L, 390L);
     }
 
@@ -198,6 +189,16 @@ class ReplicaSetTest {
     void subsetIsLargerWithFewPartitions(int partitionCount, int workerCount, int expectedSize) {
         assertThat(ConnectionPool.computeSubsetSize(partitionCount, workerCount))
                 .isEqualTo(expectedSize);
+    }
+
+    private void recordFrameSize(int byteCount, String... leafIds) {
+        for (int index = 0; index < 30 * leafIds.length; index++) {
+            worker.connections
+                    .get(leafIds[index % leafIds.length])
+                    .getSlowStart()
+                    .recordAttempt(byteCount, 1000);
+        }
+        SlowStart.updateShares(List.of(replicas.listSlowStarts()), nowNanos);
     }
 
     /** Each serving leaf answers once per step: after 40 ms if it is one of {@code slowLeafIds}, and otherwise after 2 ms. */

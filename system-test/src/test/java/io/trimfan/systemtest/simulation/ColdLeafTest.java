@@ -31,24 +31,40 @@ class ColdLeafTest {
         client.requestFactory = cluster.requestFactory;
         client.addPartitions(Discipline.FAIR);
         forEachModel(model -> {
-            startCanary(model, 100, "view_count", "ctr");
+            startCanary(model, "view_count", "ctr");
             cluster.registry.promoteCanary(model);
         });
-        client.offerLoad(REQUESTS_PER_SECOND, 7);
+        cluster.events.advanceMillis(1000);
+        client.offerLoad(REQUESTS_PER_SECOND, 6);
         normalRequestBytes = client.limitLink(REQUESTS_PER_SECOND * 10 / 6);
     }
 
     @Test
     void simultaneousRolloutsOfAllModelsLoseNoRequest() {
-        forEachModel(model -> startCanary(model, 100, "like_count"));
+        forEachModel(model -> startCanary(model, "like_count"));
 
         assertEverySecondIsCompleteWithin(1.1, 3);
     }
 
-    private void startCanary(String model, int percent, String... omittedFeatures) {
+    @Test
+    void restartOfOneReplicaOfEveryPartitionLosesNoRequest() {
+        for (int index = 0; index < OpenLoopClient.PARTITION_COUNT; index++) {
+            fixture.restartLeaf("p" + index + "-0");
+        }
+
+        assertEverySecondIsCompleteWithin(1.3, 6);
+        assertThat(cluster.leaves
+                        .get("p0-0")
+                        .meters()
+                        .counter("trimfan.leaf.reused.rows")
+                        .count())
+                .isPositive();
+    }
+
+    private void startCanary(String model, String... omittedFeatures) {
         String version = cluster.registry.publishVersion(
                 model, feature -> !Set.of(omittedFeatures).contains(feature.name()));
-        cluster.registry.startCanary(model, version, percent);
+        cluster.registry.startCanary(model, version, 100);
     }
 
     private void forEachModel(Consumer<String> action) {

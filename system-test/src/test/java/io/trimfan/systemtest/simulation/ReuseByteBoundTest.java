@@ -3,6 +3,7 @@ package io.trimfan.systemtest.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
@@ -59,6 +60,23 @@ class ReuseByteBoundTest {
             deployVectorModel(fixture, 240);
             assertByteBound(fixture, () -> fixture.drawCandidateIds(200), 3000L * rootCount);
             assertThat(fixture.countMissingRowAnswers()).isPositive();
+        }
+    }
+
+    /** The rows of the two signatures evict each other, so many deltas name a base row that is gone. */
+    @ParameterizedTest
+    @ValueSource(ints = {128, 256})
+    void boundHoldsWhenBaseRowsAreEvicted(int leafCacheKilobytes) {
+        try (ReuseFixture fixture = new ReuseFixture(1, 600, 16 << 20, leafCacheKilobytes << 10)) {
+            SimulatedRegistry registry = fixture.cluster.registry;
+            fixture.deployVersions(feature -> feature.name().equals("image"));
+            for (String model : SimulatedCluster.MODELS) {
+                registry.promoteCanary(model);
+                registry.startUserCanary(
+                        model, Canary.selectUsers(registry.publishVersion(model, _ -> true), 50, Canary.Mode.USERS));
+            }
+            assertByteBound(fixture, () -> fixture.drawCandidateIds(100), 10_000);
+            assertThat(fixture.rejectedDeltaCount).isPositive();
         }
     }
 

@@ -32,6 +32,10 @@ final class ReuseFixture implements AutoCloseable {
     int evictionRaceCount;
     /** The cache reports that reached a root after a later one of the same leaf. */
     int reorderedReportCount;
+    /** The frames with a delta that were scored. */
+    int scoredDeltaCount;
+    /** The frames with a delta that were answered with missing rows. */
+    int rejectedDeltaCount;
 
     /** The hashes of the rows that each leaf has reported as inserted. */
     final SetMultimap<String, Long> insertedHashesByLeaf = HashMultimap.create();
@@ -162,6 +166,10 @@ final class ReuseFixture implements AutoCloseable {
         Arrays.stream(report.changes())
                 .filter(change -> change >= 0)
                 .forEach(hash -> insertedHashesByLeaf.put(leafId, hash));
+        if (report.baseReport() != null) {
+            scoredDeltaCount += message instanceof Message.ScoreReply ? 1 : 0;
+            rejectedDeltaCount += message instanceof Message.MissingRows ? 1 : 0;
+        }
         long end = report.firstPosition() + report.changes().length;
         Long previousEnd = journalEndByLink.put(rootId + leafId, end);
         // The journal of another signature starts at a random position, which is far away.

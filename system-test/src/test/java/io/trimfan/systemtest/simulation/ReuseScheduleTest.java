@@ -130,6 +130,8 @@ class ReuseScheduleTest {
                         "hedges", fixture.cluster.sumRootCounters("trimfan.root.hedges"),
                         "evictions in flight", (double) fixture.evictionRaceCount,
                         "reordered reports", (double) fixture.reorderedReportCount,
+                        "scored deltas", (double) fixture.scoredDeltaCount,
+                        "rejected deltas", (double) fixture.rejectedDeltaCount,
                         "loaded values", fixture.countValueLoads("LOADED"),
                         "changed values", fixture.countValueLoads("CHANGED"),
                         "failed value loads", fixture.countValueLoads("FAILED"))

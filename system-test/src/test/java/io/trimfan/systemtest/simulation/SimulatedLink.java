@@ -85,7 +85,8 @@ final class SimulatedLink implements Link {
                 reply.signatureId(),
                 reply.scores(),
                 reply.cacheReport(),
-                scoringNanos);
+                scoringNanos,
+                reply.queueNanos());
     }
 
     /** Holds back what this end sends, as TCP does until it has retransmitted a lost packet. */
