@@ -92,7 +92,9 @@ public record FeatureSnapshot(
     private boolean usesColdStart(Scope scope, int index, String groupName) {
         FetchedRows fetched = getRows(scope);
         Row stored = fetched.rows()[index];
-        boolean knownToLack = (stored == null || !stored.hasGroup(groupName))
+        boolean knownToLack = (stored == null
+                        || (!stored.hasGroup(groupName)
+                                && !stored.getStaleGroups().contains(groupName)))
                 && !fetched.failedIndexes().get(index);
         return knownToLack && coldStart.getRow(scope).hasGroup(groupName);
     }

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ final class ScopeCache {
     /** Changes are applied in batches of this size, so that a backfill delays an insertion only briefly. */
     private static final int CHANGE_BATCH_SIZE = 1024;
     /** One row with stale groups is refreshed per this many lookups, so popular rows have a new group when a model first reads it. */
-    private static final int STALE_REFRESH_PERIOD = 1000;
+    private static final int STALE_REFRESH_PERIOD = 200;
 
     private final Scope scope;
     private final RowFetcher fetcher;
@@ -54,15 +53,13 @@ final class ScopeCache {
         RowLookup lookup = new RowLookup(ids, groups, nowNanos);
         @Nullable CacheEntry[] entries = table.findEntries(ids, coverage, nowNanos);
         Row completeRow = null;
-        int sampleIndex = (int) Math.unsignedMultiplyHigh(
-                nowNanos * 0x9E37_79B9_7F4A_7C15L, Math.max(ids.length, STALE_REFRESH_PERIOD));
-        int staleIndex = -1;
+        int refreshPhase = (int) Math.unsignedMultiplyHigh(nowNanos * 0x9E37_79B9_7F4A_7C15L, STALE_REFRESH_PERIOD);
         for (int index = 0; index < ids.length; index++) {
             long id = ids[index];
             CacheEntry entry = entries[index];
             if (entry == null
                     || entry.isExpired(nowNanos)
-                    || hasStaleValues(entry.row(), requiredGroups)
+                    || hasStaleRequiredGroup(entry.row(), requiredGroups)
                     || lacksValues(id, entry, demand)) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
                 continue;
@@ -76,23 +73,18 @@ final class ScopeCache {
                 complete = true;
                 completeRow = row;
             }
-            Set<String> staleGroups = row == null ? Set.of() : row.getStaleGroups();
-            if (!complete
-                    && !(groups.isRecent(entry.currentNanos(), nowNanos)
-                            && Collections.disjoint(staleGroups, requiredGroups))) {
+            boolean hasStaleGroups = row != null && !row.getStaleGroups().isEmpty();
+            if (!complete && !groups.isRecent(entry.currentNanos(), nowNanos)) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
-            } else if (entry.isOverdue(nowNanos) || (!staleGroups.isEmpty() && demand.needsEveryGroup())) {
+            } else if (entry.isOverdue(nowNanos) || (hasStaleGroups && demand.needsEveryGroup())) {
                 lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch));
             } else if (entry.state() == State.CHANGED) {
                 refreshQueue.addUsedRow(id);
             } else if (entry.isNearExpiry(id, nowNanos)) {
                 loader.requestRow(id, groups, nowNanos, batch);
-            } else if (!staleGroups.isEmpty() && (staleIndex < 0 || index <= sampleIndex)) {
-                staleIndex = index;
+            } else if (hasStaleGroups && index % STALE_REFRESH_PERIOD == refreshPhase) {
+                refreshQueue.addPopularRows(new long[] {id});
             }
-        }
-        if (staleIndex >= 0 && sampleIndex < ids.length) {
-            refreshQueue.addPopularRows(new long[] {ids[staleIndex]});
         }
         return lookup;
     }
@@ -117,16 +109,10 @@ final class ScopeCache {
         return fetcher.fetchRows(batch);
     }
 
-    private static boolean hasStaleValues(@Nullable Row row, List<String> requiredGroups) {
-        if (row == null || row.getStaleGroups().isEmpty()) {
-            return false;
-        }
-        for (String group : requiredGroups) {
-            if (row.getStaleGroups().contains(group) && row.hasGroup(group)) {
-                return true;
-            }
-        }
-        return false;
+    private static boolean hasStaleRequiredGroup(@Nullable Row row, List<String> requiredGroups) {
+        return row != null
+                && !row.getStaleGroups().isEmpty()
+                && !Collections.disjoint(row.getStaleGroups(), requiredGroups);
     }
 
     /** The store no longer has the values of a changed row, so a leaf that lacks them could not be given them. */

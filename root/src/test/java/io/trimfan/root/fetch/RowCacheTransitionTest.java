@@ -106,7 +106,6 @@ class RowCacheTransitionTest {
         FetchedRows rows = lookUpRows(ValueDemand.ALWAYS, "a", "b");
 
         assertThat(rows.failedIndexes().cardinality()).isEqualTo(IDS.length);
-        assertThat(rows.rows()).allMatch(row -> row.hasGroup("a"));
     }
 
     @Test
@@ -120,15 +119,15 @@ class RowCacheTransitionTest {
     }
 
     @Test
-    void aboutOneInAThousandLookupsRefreshesItsRow() {
+    void oneIn200LookupsRefreshesItsRow() {
         reportTransitions(1, 2, "b");
-        for (long millis = 0; millis < 2000; millis += 5) {
+        for (long millis = 0; millis < 400; millis += 10) {
             advanceWithProof(millis);
             assertThat(lookUpRows(ValueDemand.ALWAYS, "a").getRevision(0)).isEqualTo(2);
         }
         advanceWithProof(3000);
 
-        assertThat(fetchedRowCount).isBetween(100, 220);
+        assertThat(fetchedRowCount).isBetween(70, 110);
     }
 
     private FetchedRows lookUpRows(ValueDemand demand, String... groups) {

@@ -62,7 +62,8 @@ class BackfillTest {
 
         assertLatestRevisions(cluster.results.getLast());
         assertThat(cluster.sumRootCounters("trimfan.root.fetch.rows") - fetchedCount)
-                .isLessThan(15);
+                .as("background reads, of 200 rows that the two roots have cached")
+                .isLessThan(50);
     }
 
     @Test
