@@ -26,3 +26,21 @@ gave every new budget its savings, which with one leaf is the same.
 | ---: | ---: | --- |
 | 2 | 1 MB | 1.020 to 1.025 |
 | 4, after 1,000 requests for popular rows | 2 MB | 1.015 to 1.039 |
+
+## Savings that outlive their traffic
+
+A nearly idle leaf was once seen at 1.17 after a rollback, and the schedules with canaries by user then skipped the 30 s check. With it
+restored, 1,400 of them did not repeat that. A directed schedule did: after a busy minute and 30 s at one request per second, a leaf
+received 1.28 times its bytes in the next 30 s, as hedges that the busy minute had paid for.
+
+| Option | Result |
+| --- | --- |
+| Bound every window | Impossible with any hedge: a window can begin with the hedge, and no request need follow. |
+| Limit savings to 3% of the last 30 s | Not built. A reuse frame reserves a whole frame, so each one in flight would need 36 earlier ones. |
+| Savings expire after 30 s | Not built. A root that traffic returns to would send every leaf 36 plain frames, 720 MB in the main job. |
+| Savings expire after 30 s in which the root had traffic | Chosen. Every hedge or reuse frame keeps the preceding 30 s within the bound, so no earlier version's savings reach steady state. |
+
+The price is that a leaf with under about one plain frame per second from a root gets no hedges from it. Failovers need no budget.
+
+Three other failures, all with shadows, were the test's. It exempts a leaf whose mean request is under 1 kB, but counted only the calls that
+responses name. In seed 12740 the excess was exactly four frame headers, on 2,087 required bytes. It now counts the frames that the leaf receives.

@@ -224,8 +224,10 @@ final class PartitionCall implements Attempt.Listener {
         long startNanos = context.getNanoTime();
         ByteBudget.Account account = connection
                 .getByteBudget()
-                .openAccount(kind == AttemptKind.FIRST
-                        && !context.input().routedPartitions().contains(target.partition()));
+                .openAccount(
+                        kind == AttemptKind.FIRST
+                                && !context.input().routedPartitions().contains(target.partition()),
+                        startNanos);
         TransferPolicy policy = context.engine().transfers();
         Transfer transfer = untrimmed
                 ? policy.selectUntrimmed(version.signature())

@@ -7,7 +7,8 @@ public final class ByteBudget {
     /*
      * A request is credited a little more than its plain frame costs, and a plain frame needs no repair. Every other frame is sent only
      * after the most that its attempt can still cost has been reserved from the balance. So each root keeps the bound by itself,
-     * whatever other roots make the leaf evict.
+     * whatever other roots make the leaf evict. The reservation must also fit the savings of the last 30 s alone, so that a busy period
+     * or an earlier version pays for no frames to a leaf that now requires few bytes.
      */
 
     /** With the header, which is 6.3% of the smallest payload that the bound covers, this stays under 1.1. */
@@ -18,8 +19,23 @@ public final class ByteBudget {
     /** Without these, a root that has just started would send 36 plain frames before it could reserve one repair. */
     private static final int INITIAL_FRAME_COUNT = 2;
 
-    /** Bounds how long past credit counts. */
+    /** Steady state begins this long after a leaf's version has changed. */
+    private static final int WINDOW_SECONDS = 30;
+
+    /** Bounds a burst of other frames. */
     private final int maxBalanceFrameCount;
+
+    private final TrafficClock clock;
+
+    /** The credit less the sent bytes of each second in the window, as a ring. */
+    @GuardedBy("this")
+    private final long[] savedBytesBySecond = new long[WINDOW_SECONDS];
+
+    @GuardedBy("this")
+    private long windowSavedBytes;
+
+    @GuardedBy("this")
+    private long latestSecond;
 
     @GuardedBy("this")
     private double balanceBytes;
@@ -30,7 +46,8 @@ public final class ByteBudget {
     @GuardedBy("this")
     private boolean initialized;
 
-    ByteBudget(int eventLoopCount) {
+    ByteBudget(int eventLoopCount, TrafficClock clock) {
+        this.clock = clock;
         maxBalanceFrameCount = 2 * eventLoopCount + 2;
     }
 
@@ -39,12 +56,38 @@ public final class ByteBudget {
         if (!initialized) {
             initialized = true;
             balanceBytes += (double) INITIAL_FRAME_COUNT * requiredBytes;
+            addToWindow((long) INITIAL_FRAME_COUNT * requiredBytes);
         }
     }
 
     /** Opens the account of one attempt. Only a request's {@code firstRouting} to a partition is credited. */
-    public Account openAccount(boolean firstRouting) {
+    public Account openAccount(boolean firstRouting, long nowNanos) {
+        clock.recordCall(nowNanos);
         return new Account(firstRouting);
+    }
+
+    @GuardedBy("this")
+    private double getAvailableBytes() {
+        advanceWindow();
+        return Math.max(0, Math.min(balanceBytes, (double) windowSavedBytes) - reservedBytes);
+    }
+
+    @GuardedBy("this")
+    private void addToWindow(long savedBytes) {
+        advanceWindow();
+        savedBytesBySecond[(int) (latestSecond % WINDOW_SECONDS)] += savedBytes;
+        windowSavedBytes += savedBytes;
+    }
+
+    @GuardedBy("this")
+    private void advanceWindow() {
+        long second = clock.getSecond();
+        latestSecond = Math.max(latestSecond, second - WINDOW_SECONDS);
+        while (latestSecond < second) {
+            int index = (int) (++latestSecond % WINDOW_SECONDS);
+            windowSavedBytes -= savedBytesBySecond[index];
+            savedBytesBySecond[index] = 0;
+        }
     }
 
     /** The bytes of one attempt, which are settled when it is closed. Only one thread accesses it. */
@@ -70,7 +113,7 @@ public final class ByteBudget {
             }
             double addedBytes = Math.max(0, bytes) - reservationBytes;
             synchronized (ByteBudget.this) {
-                if (addedBytes > Math.max(0, balanceBytes - reservedBytes)) {
+                if (addedBytes > getAvailableBytes()) {
                     return false;
                 }
                 reservedBytes += addedBytes;
@@ -92,6 +135,7 @@ public final class ByteBudget {
                 // Reserved bytes do not count towards the limit, so that it does not bound the frames in flight.
                 double limitBytes = (double) maxBalanceFrameCount * requiredBytes + reservedBytes;
                 balanceBytes += Math.min(netBytes, Math.max(0, limitBytes - balanceBytes));
+                addToWindow((long) Math.floor(netBytes));
                 reservedBytes -= reservationBytes;
             }
         }

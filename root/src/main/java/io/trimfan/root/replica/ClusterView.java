@@ -38,6 +38,7 @@ public final class ClusterView {
     private final Map<String, HedgePolicy> hedgePolicies = new ConcurrentHashMap<>();
     private final Map<String, AtomicDouble> frameSizeRatios = new ConcurrentHashMap<>();
     private final Map<String, SlowReplicas> slowReplicas = new ConcurrentHashMap<>();
+    private final TrafficClock trafficClock;
     private final Map<String, ByteBudget> byteBudgets = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
@@ -54,6 +55,7 @@ public final class ClusterView {
 
     public ClusterView(LongSupplier clock) {
         this.clock = clock;
+        trafficClock = new TrafficClock(clock.getAsLong());
         registryState = new ClusterState("", Catalog.EMPTY, Topology.EMPTY, Map.of(), List.of());
         requiredGroups = new RequiredGroups(List.of(), List.of(), clock.getAsLong());
     }
@@ -130,7 +132,7 @@ public final class ClusterView {
 
     /** Returns the budget that all workers share for one leaf. */
     ByteBudget getByteBudget(String leafId, int workerCount) {
-        return byteBudgets.computeIfAbsent(leafId, _ -> new ByteBudget(workerCount));
+        return byteBudgets.computeIfAbsent(leafId, _ -> new ByteBudget(workerCount, trafficClock));
     }
 
     HedgePolicy getHedgePolicy(String partition) {

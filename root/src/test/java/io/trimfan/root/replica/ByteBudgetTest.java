@@ -1,5 +1,6 @@
 package io.trimfan.root.replica;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -14,21 +15,23 @@ class ByteBudgetTest {
     private static final int REQUIRED_BYTES = 100_000;
     private static final int HEDGE_BYTES = 99_000;
 
+    private final TrafficClock clock = new TrafficClock(0);
+
     /** Saves at most 4 frames. */
-    private final ByteBudget budget = new ByteBudget(1);
+    private final ByteBudget budget = new ByteBudget(1, clock);
 
     @Test
     void reservedCreditIsUnavailableUntilTheAccountCloses() {
         assertThat(reserveAllHedges()).isZero();
         budget.addInitialCredit(REQUIRED_BYTES);
         budget.addInitialCredit(REQUIRED_BYTES);
-        ByteBudget.Account account = budget.openAccount(false);
+        ByteBudget.Account account = budget.openAccount(false, 0);
         assertThat(account.tryReserveFrames(REQUIRED_BYTES, HEDGE_BYTES, HEDGE_BYTES))
                 .isTrue();
         assertThat(reserveAllHedges()).isZero();
-        assertThat(budget.openAccount(true).tryReserveFrames(REQUIRED_BYTES, REQUIRED_BYTES))
+        assertThat(budget.openAccount(true, 0).tryReserveFrames(REQUIRED_BYTES, REQUIRED_BYTES))
                 .isTrue();
-        assertThat(budget.openAccount(true).tryReserveFrames(REQUIRED_BYTES, 10_000, REQUIRED_BYTES))
+        assertThat(budget.openAccount(true, 0).tryReserveFrames(REQUIRED_BYTES, 10_000, REQUIRED_BYTES))
                 .isFalse();
         account.close();
         assertThat(reserveAllHedges()).isEqualTo(2);
@@ -41,10 +44,26 @@ class ByteBudgetTest {
         assertThat(reserveAllHedges()).isEqualTo(4);
     }
 
+    @Test
+    void savingsExpireAfter30SecondsOfCallsToOtherLeaves() {
+        IntStream.range(0, 100).forEach(_ -> sendSmallFrame(REQUIRED_BYTES));
+        IntStream.range(1, 30).forEach(second -> clock.recordCall(SECONDS.toNanos(second)));
+        IntStream.range(0, 2).forEach(_ -> sendSmallFrame(REQUIRED_BYTES));
+        clock.recordCall(SECONDS.toNanos(30));
+        assertThat(reserveAllHedges()).isEqualTo(1);
+    }
+
+    @Test
+    void idleRootKeepsItsSavings() {
+        IntStream.range(0, 100).forEach(_ -> sendSmallFrame(REQUIRED_BYTES));
+        clock.recordCall(SECONDS.toNanos(3600));
+        assertThat(reserveAllHedges()).isEqualTo(4);
+    }
+
     @Property(tries = 50, seed = "1")
     void boundHoldsWhenEveryReservedFrameIsSent(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        ByteBudget shared = new ByteBudget(random.nextInt(1, 9));
+        ByteBudget shared = new ByteBudget(random.nextInt(1, 9), clock);
         Deque<ByteBudget.Account> openAccounts = new ArrayDeque<>();
         int maxRequiredBytes = 1024 << random.nextInt(8);
         double requiredTotal = 0;
@@ -52,7 +71,7 @@ class ByteBudgetTest {
         for (int count = 0; count < 2000; count++) {
             int requiredBytes = random.nextInt(1000, maxRequiredBytes);
             int reuseBytes = random.nextInt(requiredBytes);
-            ByteBudget.Account account = shared.openAccount(random.nextInt(4) > 0);
+            ByteBudget.Account account = shared.openAccount(random.nextInt(4) > 0, 0);
             boolean reserved = account.tryReserveFrames(requiredBytes, reuseBytes, requiredBytes);
             if (reserved) {
                 account.recordFrame(reuseBytes, requiredBytes);
@@ -72,7 +91,7 @@ class ByteBudgetTest {
     }
 
     private void sendSmallFrame(int requiredBytes) {
-        ByteBudget.Account account = budget.openAccount(true);
+        ByteBudget.Account account = budget.openAccount(true, 0);
         assertThat(account.tryReserveFrames(requiredBytes, requiredBytes / 10)).isTrue();
         account.recordFrame(requiredBytes / 10, requiredBytes);
         account.close();
@@ -80,7 +99,7 @@ class ByteBudgetTest {
 
     private long reserveAllHedges() {
         return IntStream.range(0, 100)
-                .filter(_ -> budget.openAccount(false).tryReserveFrames(REQUIRED_BYTES, HEDGE_BYTES))
+                .filter(_ -> budget.openAccount(false, 0).tryReserveFrames(REQUIRED_BYTES, HEDGE_BYTES))
                 .count();
     }
 }

@@ -324,6 +324,30 @@ class FaultScenarioTest {
     }
 
     @Test
+    void savingsOfBusyPeriodPayForNoHedgesToNearlyIdleLeaves() {
+        cluster.runTraffic(60_000);
+        Runnable sendDelayedRequest = () -> {
+            cluster.getLeafProcess("p0-0").pauseMillis(12);
+            cluster.sendRequest(cluster.roots.getFirst(), ScoreQuery.DEFAULT_TIMEOUT);
+        };
+        cluster.requestFactory = timeout -> new CheckedRequest(cluster, timeout, 31);
+        repeatFor30Seconds(() -> cluster.sendRequest(cluster.roots.getFirst(), ScoreQuery.DEFAULT_TIMEOUT));
+        LeafBytes initialBytes = LeafBytes.of(cluster.leaves.get("p0-1"));
+
+        repeatFor30Seconds(sendDelayedRequest);
+        LeafBytes bytes = LeafBytes.of(cluster.leaves.get("p0-1")).subtract(initialBytes);
+        assertThat(bytes.received() / bytes.required()).isLessThanOrEqualTo(1.1);
+        assertThat(cluster.results).allMatch(CheckedRequest::isComplete);
+    }
+
+    private void repeatFor30Seconds(Runnable action) {
+        for (int second = 0; second < 30; second++) {
+            action.run();
+            cluster.events.advanceMillis(1000);
+        }
+    }
+
+    @Test
     void reusedRowsFollowUpdatesAndEvictions() {
         assertThat(measureByteRatioWithUpdates(64 << 10)).isLessThan(0.7);
     }

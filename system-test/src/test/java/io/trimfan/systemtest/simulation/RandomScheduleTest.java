@@ -2,7 +2,9 @@ package io.trimfan.systemtest.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.deployment.Canary;
@@ -12,6 +14,7 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.transport.Message;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -38,14 +41,6 @@ class RandomScheduleTest {
         /** Only each partition's first replica fails, so every response must still be complete. */
         ONE_REPLICA,
         ANY_NODE
-    }
-
-    private record LeafBytes(double received, double required) {
-        static LeafBytes of(SimulatedCluster.Leaf leaf) {
-            return new LeafBytes(
-                    leaf.meters().counter("trimfan.leaf.received.bytes").count(),
-                    leaf.meters().counter("trimfan.leaf.required.bytes").count());
-        }
     }
 
     @Test
@@ -82,7 +77,7 @@ class RandomScheduleTest {
                 checkUserVersions(cluster, seed % STEADY_STATE_SEED_INTERVAL == 0);
             }
             checkRollback(cluster);
-            if (mode == Canary.Mode.LEAVES && seed % STEADY_STATE_SEED_INTERVAL == 0) {
+            if (seed % STEADY_STATE_SEED_INTERVAL == 0) {
                 checkSteadyState(cluster);
             }
             return cluster.results;
@@ -216,6 +211,14 @@ class RandomScheduleTest {
 
     private static void checkVersionsAndBytes(SimulatedCluster cluster, long millis) {
         Map<String, LeafBytes> initialBytes = Map.copyOf(Maps.transformValues(cluster.leaves, LeafBytes::of));
+        // Responses do not name a shadow's calls, whose bytes are required too.
+        Multiset<String> routedCalls = HashMultiset.create();
+        cluster.leaves.forEach((leafId, leaf) -> leaf.process().messageObserver = (_, message) -> {
+            if (message instanceof Message.ScoreRequest request
+                    && (request.requiredBytes() > 0 || request.payload().getSize() == 0)) {
+                routedCalls.add(leafId);
+            }
+        });
         List<ScoreResult> results = cluster.runTraffic(millis);
         assertThat(results).allMatch(CheckedRequest::isComplete);
 
@@ -223,17 +226,13 @@ class RandomScheduleTest {
 
         double excessBytes = 0;
         for (String leafId : cluster.leaves.keySet()) {
-            LeafBytes bytes = LeafBytes.of(cluster.leaves.get(leafId));
-            double received = bytes.received - initialBytes.get(leafId).received;
-            double required = bytes.required - initialBytes.get(leafId).required;
-            excessBytes += received - 1.1 * required;
-            long requestCount = results.stream()
-                    .flatMap(result -> result.results().stream())
-                    .filter(result -> result.leafId().equals(leafId))
-                    .count();
+            LeafBytes bytes = LeafBytes.of(cluster.leaves.get(leafId)).subtract(initialBytes.get(leafId));
+            excessBytes += bytes.received() - 1.1 * bytes.required();
             // The bound applies from a mean of 1 KB, which requests with no scorable candidate can undercut.
-            if (required >= 1000.0 * requestCount) {
-                assertThat(received).as("bytes to %s in %d ms", leafId, millis).isLessThanOrEqualTo(1.1 * required);
+            if (bytes.required() >= 1000.0 * routedCalls.count(leafId)) {
+                assertThat(bytes.received())
+                        .as("bytes to %s in %d ms", leafId, millis)
+                        .isLessThanOrEqualTo(1.1 * bytes.required());
             }
         }
         assertThat(excessBytes).as("bytes above the bound, over all leaves").isNotPositive();
