@@ -11,10 +11,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.trimfan</groupId>
       <artifactId>trimfan-api</artifactId>
       <version>${project.version}</version>

@@ -1,10 +1,12 @@
 package io.trimfan.core.canary;
 
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts values of either sign in bins that are 1.6 to 3.1% wide. Every histogram has the same bins, so merging loses nothing.
@@ -18,32 +20,50 @@ public final class Histogram {
     private static final float MIN_MAGNITUDE = 0x1p-30f;
     private static final float MAX_MAGNITUDE = 0x1p30f;
 
-    private final Map<Integer, Long> countByBin;
+    private static final int MAX_BIN = toBin(MAX_MAGNITUDE);
+    private static final int PAGE_SIZE = 64;
 
-    public Histogram() {
-        this(Map.of());
+    private interface BinConsumer {
+        void accept(int bin, long count);
     }
+
+    /** The counts from bin {@code -MAX_BIN} on. A page is allocated at its first value. */
+    private final long[] @Nullable [] pages = new long[2 * MAX_BIN / PAGE_SIZE + 1][];
+
+    private long valueCount;
+
+    public Histogram() {}
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     Histogram(Map<Integer, Long> countByBin) {
-        this.countByBin = new HashMap<>(countByBin);
+        countByBin.forEach((bin, count) -> {
+            if (bin < -MAX_BIN || bin > MAX_BIN) {
+                throw invalidArgument("a histogram has bin=%d, expected %d to %d", bin, -MAX_BIN, MAX_BIN);
+            }
+            addCount(bin, count);
+        });
     }
 
+    /** {@code value} must not be NaN. */
     public void addValue(float value) {
-        countByBin.merge(toBin(value), 1L, Long::sum);
+        addCount(toBin(value), 1);
     }
 
     /** Adds the counts of {@code other} if {@code sign} is 1, and subtracts them if it is -1. */
-    void addCounts(Histogram other, int sign) {
-        other.countByBin.forEach((bin, count) -> countByBin.merge(bin, sign * count, Long::sum));
+    public void addCounts(Histogram other, int sign) {
+        other.forEachBin((bin, count) -> addCount(bin, sign * count));
+    }
+
+    public long getCount() {
+        return valueCount;
     }
 
     /** Returns the middle of the bin that holds the quantile, or NaN without values. */
     public double computeQuantile(double fraction) {
-        double remainingCount = fraction * countValues();
+        double remainingCount = fraction * getCount();
         for (Map.Entry<Integer, Long> entry : getCountByBin().entrySet()) {
             remainingCount -= entry.getValue();
-            if (remainingCount <= 0 && entry.getValue() > 0) {
+            if (remainingCount <= 0) {
                 return toValue(entry.getKey());
             }
         }
@@ -53,20 +73,18 @@ public final class Histogram {
     /** Returns the share of the values that are in later bins than {@code value}, or NaN without values or for NaN. */
     double computeShareAbove(double value) {
         int lastBin = toBin((float) value);
-        double count = countByBin.entrySet().stream()
-                .filter(entry -> entry.getKey() > lastBin)
-                .mapToLong(Map.Entry::getValue)
-                .sum();
-        return Double.isNaN(value) ? Double.NaN : count / countValues();
+        long[] countAbove = {0};
+        forEachBin((bin, count) -> countAbove[0] += bin > lastBin ? count : 0);
+        return Double.isNaN(value) ? Double.NaN : (double) countAbove[0] / valueCount;
     }
 
     /** Returns the value at which the two cumulative distributions differ most. That difference is the Kolmogorov-Smirnov distance. */
     double findLargestGap(Histogram other) {
-        double totalCount = countValues();
-        double otherTotalCount = other.countValues();
+        double totalCount = getCount();
+        double otherTotalCount = other.getCount();
         Map<Integer, Double> differences = new TreeMap<>();
-        countByBin.forEach((bin, count) -> differences.put(bin, count / totalCount));
-        other.countByBin.forEach((bin, count) -> differences.merge(bin, -count / otherTotalCount, Double::sum));
+        forEachBin((bin, count) -> differences.put(bin, count / totalCount));
+        other.forEachBin((bin, count) -> differences.merge(bin, -count / otherTotalCount, Double::sum));
         double gap = 0;
         double maxGap = 0;
         int maxBin = 0;
@@ -82,11 +100,32 @@ public final class Histogram {
 
     @JsonValue
     Map<Integer, Long> getCountByBin() {
-        return new TreeMap<>(countByBin);
+        Map<Integer, Long> countByBin = new TreeMap<>();
+        forEachBin(countByBin::put);
+        return countByBin;
     }
 
-    private long countValues() {
-        return countByBin.values().stream().mapToLong(Long::longValue).sum();
+    private void addCount(int bin, long count) {
+        int index = bin + MAX_BIN;
+        long[] page = pages[index / PAGE_SIZE];
+        if (page == null) {
+            page = new long[PAGE_SIZE];
+            pages[index / PAGE_SIZE] = page;
+        }
+        page[index % PAGE_SIZE] += count;
+        valueCount += count;
+    }
+
+    /** Visits the bins that have values. */
+    private void forEachBin(BinConsumer consumer) {
+        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+            long[] page = pages[pageIndex];
+            for (int offset = 0; page != null && offset < PAGE_SIZE; offset++) {
+                if (page[offset] != 0) {
+                    consumer.accept(pageIndex * PAGE_SIZE + offset - MAX_BIN, page[offset]);
+                }
+            }
+        }
     }
 
     private static int toBin(float value) {

@@ -1,5 +1,6 @@
 package io.trimfan.root.status;
 
+import io.trimfan.core.canary.Histogram;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,14 @@ public record RecentTraffic(
         List<FailedCalls> failedCalls,
         List<MissingResults> missingResults,
         List<VersionTraffic> versions) {
-    public record Latency(double p50Ms, double p90Ms, double p99Ms) {}
+    public record Latency(double p50Ms, double p90Ms, double p99Ms) {
+        static Latency ofMicros(Histogram micros) {
+            return new Latency(
+                    micros.computeQuantile(0.5) / 1e3,
+                    micros.computeQuantile(0.9) / 1e3,
+                    micros.computeQuantile(0.99) / 1e3);
+        }
+    }
 
     /** The calls of any method that ended with one error code. */
     public record FailedCalls(String method, String code, long count) {}

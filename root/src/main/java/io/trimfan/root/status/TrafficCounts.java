@@ -5,6 +5,7 @@ import static java.util.Comparator.comparing;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.core.canary.Histogram;
 import io.trimfan.node.VersionMeters;
 import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.PartitionResult;
@@ -20,7 +21,7 @@ import java.util.Map;
 final class TrafficCounts {
     private record Failure(String method, String code) {}
 
-    private final LatencyHistogram latency = new LatencyHistogram();
+    private final Histogram latencyMicros = new Histogram();
     private final Multiset<Failure> failures = HashMultiset.create();
     private final Multiset<MissingPartition> missingPartitions = HashMultiset.create();
     private final Map<VersionMeters.Key, VersionCounts> versions = new HashMap<>();
@@ -29,7 +30,7 @@ final class TrafficCounts {
     private long missingScoreCount;
 
     void addResponse(ScoreResult result, long latencyNanos, boolean late) {
-        latency.addSample(latencyNanos);
+        latencyMicros.addValue(latencyNanos / 1e3f);
         if (late) {
             lateCount++;
         } else if (result.isComplete()) {
@@ -54,7 +55,7 @@ final class TrafficCounts {
     }
 
     void addAll(TrafficCounts other) {
-        latency.addAll(other.latency);
+        latencyMicros.addCounts(other.latencyMicros, 1);
         failures.addAll(other.failures);
         missingPartitions.addAll(other.missingPartitions);
         other.versions.forEach((key, counts) -> getVersionCounts(key).addAll(counts));
@@ -74,7 +75,7 @@ final class TrafficCounts {
                 .toList();
         return new RecentTraffic(
                 seconds,
-                latency.getCount(),
+                latencyMicros.getCount(),
                 failedCalls.stream()
                         .filter(calls -> calls.method()
                                 .equals(ScoringGrpc.getScoreMethod().getBareMethodName()))
@@ -90,7 +91,7 @@ final class TrafficCounts {
                         + versionTraffic.stream()
                                 .mapToLong(VersionTraffic::unscoredCount)
                                 .sum(),
-                latency.getCount() == 0 ? null : latency.computeQuantiles(),
+                latencyMicros.getCount() == 0 ? null : RecentTraffic.Latency.ofMicros(latencyMicros),
                 failedCalls,
                 missingPartitions.elementSet().stream()
                         .map(missing -> new MissingResults(

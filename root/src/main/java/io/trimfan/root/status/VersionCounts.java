@@ -1,6 +1,7 @@
 package io.trimfan.root.status;
 
 import com.google.common.math.Quantiles;
+import io.trimfan.core.canary.Histogram;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.node.VersionMeters;
 import io.trimfan.root.scoring.PartitionResult;
@@ -16,7 +17,7 @@ final class VersionCounts {
     /** Each of a period's first results gives one score. */
     private static final int MAX_SAMPLE_COUNT = 100;
 
-    private final LatencyHistogram latency = new LatencyHistogram();
+    private final Histogram latencyMicros = new Histogram();
     private final List<Float> scoreSamples = new ArrayList<>();
     private long candidateCount;
     private long unscoredCount;
@@ -24,7 +25,7 @@ final class VersionCounts {
 
     void addResult(PartitionResult result, long latencyNanos) {
         float[] scores = result.scores();
-        latency.addSample(latencyNanos);
+        latencyMicros.addValue(latencyNanos / 1e3f);
         candidateCount += scores.length;
         if (!result.unscored().isEmpty()) {
             unscoredCount += result.unscored().size();
@@ -39,7 +40,7 @@ final class VersionCounts {
     }
 
     void addAll(VersionCounts other) {
-        latency.addAll(other.latency);
+        latencyMicros.addCounts(other.latencyMicros, 1);
         scoreSamples.addAll(other.scoreSamples);
         candidateCount += other.candidateCount;
         unscoredCount += other.unscoredCount;
@@ -50,11 +51,11 @@ final class VersionCounts {
         return new VersionTraffic(
                 key.model(),
                 key.version(),
-                latency.getCount(),
+                latencyMicros.getCount(),
                 candidateCount,
                 unscoredCount,
                 unscoredExample == null ? null : describeUnscored(unscoredExample),
-                latency.computeQuantiles(),
+                RecentTraffic.Latency.ofMicros(latencyMicros),
                 scoreSamples.isEmpty() ? null : computeScoreQuantiles());
     }
 
