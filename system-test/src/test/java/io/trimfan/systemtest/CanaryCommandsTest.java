@@ -99,6 +99,18 @@ class CanaryCommandsTest {
     }
 
     @Test
+    void canaryThatScoredNothingIsNotPromotedBeforeItsVerdict() {
+        startCanary("not-backfilled", "--percent=100");
+        await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> {
+            scoreUser(ROOTS.getFirst(), 1);
+            assertThat(cluster.tryCommand("rollout", "analyze", "click").stdout())
+                    .contains("Verdict: inconclusive")
+                    .doesNotContain("the canary has had 0 requests");
+        });
+        cluster.tryCommand("rollout", "promote", "click").assertFailure("has scored no candidate", "--force");
+    }
+
+    @Test
     void analysisCountsEveryRootSinceCanaryBegan() {
         startCanary("identical", "--user-percent=50");
         waitForVerdict("pass").assertSuccess();

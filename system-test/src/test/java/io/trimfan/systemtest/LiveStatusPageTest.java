@@ -191,7 +191,8 @@ class LiveStatusPageTest {
             idlePage.waitForText(
                     "#problems",
                     text -> text.contains("version 3, runs on no leaf", "leaf " + leafId + " does not answer"));
-            assertThat(idlePage.readText("#rollouts")).contains("canary on 0 of 2 leaves");
+            assertThat(idlePage.readText("#rollouts"))
+                    .contains("canary on 0 of 2 leaves", "no leaf that answers runs the canary");
         } finally {
             processes.resumeNode(leafId);
             cluster.runCommand("rollout", "rollback", "like");

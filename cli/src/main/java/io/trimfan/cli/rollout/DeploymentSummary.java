@@ -49,7 +49,10 @@ record DeploymentSummary(
                     canaryVersion,
                     switch (canaryMode) {
                         case LEAVES ->
-                            "on %.1f%% of its leaves: %s".formatted(canaryPercent, String.join(", ", canaryLeaves));
+                            canaryLeaves.isEmpty()
+                                    ? "on no leaf"
+                                    : "on %.1f%% of its leaves: %s"
+                                            .formatted(canaryPercent, String.join(", ", canaryLeaves));
                         case USERS -> "for %s%% of users".formatted(canaryPercent);
                         case SHADOW -> "as a shadow for %s%% of users".formatted(canaryPercent);
                     });

@@ -58,6 +58,13 @@ final class PromoteCommand implements Runnable {
                     result.trial().version(),
                     result.describeReasons());
         }
+        if (result.analysis().hasScoredNothing()) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "version '%s' has scored no candidate of its requests so far; see 'rollout analyze %s'. Roll back, wait for more traffic, or pass --force",
+                    result.trial().version(),
+                    model);
+        }
         Deployment promoted = admin.updateCanary(
                 model, result.trial(), deployment -> deployment.promoteCanary(reason.createRequest()));
         return DeploymentChange.of(promoted)

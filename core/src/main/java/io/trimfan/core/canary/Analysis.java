@@ -83,6 +83,15 @@ public record Analysis(
                 meanScoreDifference);
     }
 
+    /** Whether the canary has had calls and given no score, beyond what its limits allow. That may be too few calls for a verdict. */
+    public boolean hasScoredNothing() {
+        return checks.stream()
+                .filter(check ->
+                        List.of(Checks.UNSCORED_SHARE, Checks.FAILURE_SHARE).contains(check.name()))
+                .anyMatch(check ->
+                        check.canary() != null && check.canary() == 1 && (check.limit() == null || check.limit() < 1));
+    }
+
     private static List<String> findFailures(Jackknife jackknife, List<Check> checks, double minRequestCount) {
         if (findShortfalls(jackknife, minRequestCount).isEmpty()) {
             return describeChecks(checks, Verdict.FAIL);

@@ -9,6 +9,8 @@ import java.util.function.ToDoubleFunction;
 
 /** Defines what a canary is checked for. */
 final class Checks {
+    static final String UNSCORED_SHARE = "unscored_share";
+    static final String FAILURE_SHARE = "failure_share";
     static final String SCORE_DISTANCE = "score_distance";
     static final String LATENCY_P99 = "latency_p99_ms";
 
@@ -24,8 +26,8 @@ final class Checks {
 
     List<Check> runChecks() {
         List<Check> checks = new ArrayList<>(List.of(
-                checkShare("unscored_share", Sum.UNSCORED_CANDIDATES, Sum.CANDIDATES, Threshold.MAX_UNSCORED_INCREASE),
-                checkShare("failure_share", Sum.FAILED_CALLS, Sum.CALLS, Threshold.MAX_FAILURE_INCREASE),
+                checkShare(UNSCORED_SHARE, Sum.UNSCORED_CANDIDATES, Sum.CANDIDATES, Threshold.MAX_UNSCORED_INCREASE),
+                checkShare(FAILURE_SHARE, Sum.FAILED_CALLS, Sum.CALLS, Threshold.MAX_FAILURE_INCREASE),
                 checkTime(
                         "latency_p50_ms",
                         Sample::latencyMs,

@@ -59,6 +59,20 @@ class AnalysisTest {
     }
 
     @Test
+    void oneCallWithoutScoresIsNoticedUnlessStableVersionHasNoneEither() {
+        assertThat(EMPTY.hasScoredNothing()).isFalse();
+        for (Sum loss : List.of(Sum.UNSCORED_CANDIDATES, Sum.FAILED_CALLS)) {
+            CanaryReport report = createReport(1, 1, this::addCall);
+            assertThat(Analysis.of(report, Map.of()).hasScoredNothing()).isFalse();
+            report.buckets().getFirst().canary().addToSum(loss, 1);
+            assertThat(Analysis.of(report, Map.of()).verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+            assertThat(Analysis.of(report, Map.of()).hasScoredNothing()).isTrue();
+            report.buckets().getFirst().stable().addToSum(loss, 1);
+            assertThat(Analysis.of(report, Map.of()).hasScoredNothing()).isFalse();
+        }
+    }
+
+    @Test
     void stepNeedsItsOwnRequestsAndLastStepNeedsPass() {
         StepPolicy policy = new StepPolicy(Duration.ofSeconds(10), Duration.ofSeconds(60), 300);
         Analysis passed = analyze(300, 20, this::addCall);

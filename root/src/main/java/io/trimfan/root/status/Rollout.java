@@ -50,6 +50,9 @@ public record Rollout(
                 .toList();
         Signature before = findSignature(replicas, model, deployment.stableVersion());
         Signature after = findSignature(replicas, model, canary.version());
+        boolean isOnUnusedLeaves = replicas.stream()
+                .anyMatch(replica -> replica.health() == Health.STANDBY && canary.isHeldByLeaf(replica.leafId()));
+        Analysis analysis = Analysis.of(CanaryReport.merge(model, canary, reports), deployment.thresholds());
         return new Rollout(
                 model,
                 deployment.stableVersion(),
@@ -58,13 +61,13 @@ public record Rollout(
                 replicas.stream()
                         .filter(replica -> replica.health() != Health.STANDBY)
                         .count(),
-                replicas.stream()
-                        .anyMatch(
-                                replica -> replica.health() == Health.STANDBY && canary.isHeldByLeaf(replica.leafId())),
+                isOnUnusedLeaves,
                 before == null || after == null
                         ? null
                         : new FeatureChanges(after.listNamesNotIn(before), before.listNamesNotIn(after)),
-                Analysis.of(CanaryReport.merge(model, canary, reports), deployment.thresholds()));
+                leafIds.isEmpty() && !isOnUnusedLeaves
+                        ? analysis.addObjection("no leaf that answers runs the canary")
+                        : analysis);
     }
 
     List<Problem> findProblems() {
