@@ -156,15 +156,15 @@ class CacheMirrorTest {
         assertThat(root.mirrors.findMirror("p0", "leaf", SIGNATURE)).isNull();
         RowFilter filter = root.mirrors.createFilter(keys);
         filter.addMirror(root.getMirror(SIGNATURE), SIGNATURE);
-        assertThat(filter.isRowNeeded(3, 1)).isTrue();
+        assertThat(filter.findNeededRows(new long[] {3}, new long[] {1}).get(0)).isTrue();
 
         root.sendUnknownRows(createRange(0, 10), SIGNATURE).applyAnswer();
         CacheMirror coldMirror = root.mirrors.getMirror("p0", "cold-leaf", SIGNATURE, 0);
-        assertThat(filter.isRowNeeded(3, 1)).isFalse();
-        assertThat(filter.isRowNeeded(3, 2)).isTrue();
+        assertThat(filter.findNeededRows(new long[] {3}, new long[] {1}).get(0)).isFalse();
+        assertThat(filter.findNeededRows(new long[] {3}, new long[] {2}).get(0)).isTrue();
 
         filter.addMirror(coldMirror, SIGNATURE);
-        assertThat(filter.isRowNeeded(3, 1)).isTrue();
+        assertThat(filter.findNeededRows(new long[] {3}, new long[] {1}).get(0)).isTrue();
     }
 
     @Test

@@ -266,9 +266,11 @@ public final class MessageCodec {
         int duplicateRowCount = fields.readIntLE();
         int flags = fields.readByte();
         long[] changes = new long[body.readUnsignedShortLE()];
-        for (int index = 0; index < changes.length; index++) {
-            changes[index] = body.readLongLE();
-        }
+        body.readSlice(changes.length * Long.BYTES)
+                .nioBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .get(changes);
         CacheReport baseReport = allowsBase && (flags & HAS_BASE_REPORT) != 0 ? readReport(body, body, false) : null;
         return new CacheReport(firstPosition, changes, duplicateRowCount, (flags & STORED_ALL_ROWS) != 0, baseReport);
     }

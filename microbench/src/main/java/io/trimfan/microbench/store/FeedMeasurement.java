@@ -11,6 +11,7 @@ import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.root.fetch.RowSource;
+import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
@@ -18,6 +19,7 @@ import io.trimfan.transport.Scheduler;
 import io.trimfan.transport.netty.EventLoops;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -196,7 +198,8 @@ public final class FeedMeasurement implements Callable<Integer> {
         long startNanos = System.nanoTime();
         RequiredGroups groups =
                 new RequiredGroups(List.of(), List.of(SyntheticRows.GROUP), startNanos - MILLISECONDS.toNanos(1000));
-        RowLookup lookup = cache.lookUpRows(CANDIDATE, ids, groups, (_, _) -> uniform, startNanos);
+        RowLookup lookup = cache.lookUpRows(
+                CANDIDATE, ids, groups, uniform ? ValueDemand.ALWAYS : (_, _) -> new BitSet(), startNanos);
         return lookup.getCompletion()
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, FETCH_TIMEOUT_MILLIS, MILLISECONDS)

@@ -8,6 +8,7 @@ import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowSource;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +72,7 @@ public class RowCacheBenchmark {
     }
 
     private FetchedRows lookUpRows(long[] ids) {
-        return cache.lookUpRows(Scope.CANDIDATE, ids, GROUPS, (_, _) -> false, 0)
+        return cache.lookUpRows(Scope.CANDIDATE, ids, GROUPS, (_, _) -> new BitSet(), 0)
                 .collectRows();
     }
 }

@@ -10,11 +10,13 @@ import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowSource;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -120,7 +122,9 @@ public final class StoreLoadSimulation implements Callable<Integer> {
                 Scope.CANDIDATE,
                 SyntheticRows.drawZipfIds(random, postCount, CANDIDATE_COUNT),
                 GROUPS,
-                (id, _) -> drawLeafMiss(id, nowSeconds - writeSeconds[(int) id]),
+                (ids, _) -> IntStream.range(0, ids.length)
+                        .filter(index -> drawLeafMiss(ids[index], nowSeconds - writeSeconds[(int) ids[index]]))
+                        .collect(BitSet::new, BitSet::set, BitSet::or),
                 scheduler.getNanoTime());
     }
 

@@ -76,12 +76,6 @@ final class KeyTable {
         return misses;
     }
 
-    /** Writes the two words of one row's key to {@code key}, unless the table lacks it. */
-    boolean tryReadKey(int groupSetId, long entityId, long revision, long[] key) {
-        int entry = findEntry(groupSetId, computeHash(groupSetId, entityId, revision));
-        return tryReadEntry(entry, groupSetId, entityId, revision, key, 0);
-    }
-
     void putKey(int groupSetId, long entityId, long revision, long firstWord, long secondWord) {
         long hash = computeHash(groupSetId, entityId, revision);
         StampedLock lock = getLock(getBucketStart(hash));

@@ -28,6 +28,9 @@ final class RowDirectory {
     private static final int MAX_BUCKET_COUNT = 1 << 25;
     private static final long EMPTY = 0;
 
+    /** The lines of this many changes fit the L2 cache. */
+    private static final int PREFETCH_COUNT = 512;
+
     private final AtomicLongArray keys;
     private final AtomicLongArray words;
     private final AtomicLong insertionCount = new AtomicLong();
@@ -47,7 +50,7 @@ final class RowDirectory {
 
     /** Returns the bits of each hash, as {@code [word][row]}. Each level has its own loop, so that cache misses overlap. */
     long[][] findHolders(long[] hashes) {
-        prefetchBuckets(hashes, 0);
+        prefetchBuckets(hashes, 0, hashes.length);
         long time = getTime();
         int[] entries = new int[hashes.length];
         for (int row = 0; row < hashes.length; row++) {
@@ -65,22 +68,17 @@ final class RowDirectory {
         return holders;
     }
 
-    boolean hasAllBits(long hash, long[] mask) {
-        int entry = findEntry(hash);
-        for (int word = 0; word < WORD_COUNT; word++) {
-            if (entry < 0 || (mask[word] & ~words.getPlain(entry * WORD_COUNT + word)) != 0) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Applies {@link CacheReport#changes} from {@code firstIndex}. */
+    /** Applies {@link CacheReport#changes} from {@code firstIndex}. A new mirror of a warm leaf gets thousands per answer. */
     void applyChanges(long[] changes, int firstIndex, int bit) {
-        prefetchBuckets(changes, firstIndex);
-        for (int index = firstIndex; index < changes.length; index++) {
-            long change = changes[index];
-            setBit(toHash(change), bit, change >= 0);
+        for (int fromIndex = firstIndex; fromIndex < changes.length; fromIndex += PREFETCH_COUNT) {
+            int toIndex = Math.min(changes.length, fromIndex + PREFETCH_COUNT);
+            prefetchBuckets(changes, fromIndex, toIndex);
+            if (toIndex - fromIndex == PREFETCH_COUNT) {
+                prefetchWords(changes, fromIndex, toIndex, bit / Long.SIZE);
+            }
+            for (int index = fromIndex; index < toIndex; index++) {
+                setBit(toHash(changes[index]), bit, changes[index] >= 0);
+            }
         }
     }
 
@@ -111,11 +109,27 @@ final class RowDirectory {
         }
     }
 
-    private void prefetchBuckets(long[] changes, int firstIndex) {
+    private void prefetchBuckets(long[] changes, int fromIndex, int toIndex) {
         long sum = 0;
-        for (int index = firstIndex; index < changes.length; index++) {
+        for (int index = fromIndex; index < toIndex; index++) {
             int start = getBucketStart(toHash(changes[index]));
             sum += keys.getPlain(start) + keys.getPlain(start + WAY_COUNT - 1);
+        }
+        Prefetch.consumeSum(sum);
+    }
+
+    /**
+     * An atomic update waits for every earlier load, so the words' cache misses overlap only in a loop without one. A short report
+     * does not need this, since its rows were just looked up, or reported by another leaf.
+     */
+    private void prefetchWords(long[] changes, int fromIndex, int toIndex, int word) {
+        int[] entries = new int[toIndex - fromIndex];
+        for (int index = 0; index < entries.length; index++) {
+            entries[index] = Math.max(0, findEntry(toHash(changes[fromIndex + index])));
+        }
+        long sum = 0;
+        for (int entry : entries) {
+            sum += words.getPlain(entry * WORD_COUNT + word);
         }
         Prefetch.consumeSum(sum);
     }

@@ -3,6 +3,7 @@ package io.trimfan.reuse.root;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.reuse.ReuseFormat;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Tells which rows any of a request's leaves may lack. Not thread-safe. */
@@ -14,7 +15,6 @@ public final class RowFilter {
     private final RowDirectory directory;
     private final ContentKeys keys;
     private final List<MirrorMask> masks = new ArrayList<>(1);
-    private final long[] key = new long[2];
 
     RowFilter(RowDirectory directory, ContentKeys keys) {
         this.directory = directory;
@@ -26,14 +26,26 @@ public final class RowFilter {
         getMask(keys.getGroupSet(signature).id())[mirror.getBit() / Long.SIZE] |= 1L << mirror.getBit();
     }
 
-    public boolean isRowNeeded(long entityId, long valueRevision) {
+    /** Returns the indexes of the rows that a leaf may lack. It takes all rows at once, so that their cache misses overlap. */
+    public BitSet findNeededRows(long[] entityIds, long[] valueRevisions) {
+        BitSet neededRows = new BitSet(entityIds.length);
+        long[] keyWords = new long[2 * entityIds.length];
+        long[] hashes = new long[entityIds.length];
         for (MirrorMask mask : masks) {
-            if (!keys.getTable().tryReadKey(mask.groupSetId, entityId, valueRevision, key)
-                    || !directory.hasAllBits(ReuseFormat.hashKey(key[0], key[1]), mask.words)) {
-                return true;
+            neededRows.or(keys.getTable().readKeys(mask.groupSetId, entityIds, valueRevisions, keyWords));
+            for (int row = 0; row < hashes.length; row++) {
+                hashes[row] = ReuseFormat.hashKey(keyWords[2 * row], keyWords[2 * row + 1]);
+            }
+            long[][] holders = directory.findHolders(hashes);
+            for (int word = 0; word < holders.length; word++) {
+                for (int row = 0; row < hashes.length; row++) {
+                    if ((mask.words[word] & ~holders[word][row]) != 0) {
+                        neededRows.set(row);
+                    }
+                }
             }
         }
-        return false;
+        return neededRows;
     }
 
     private long[] getMask(int groupSetId) {

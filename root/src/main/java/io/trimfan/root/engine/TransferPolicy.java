@@ -112,7 +112,7 @@ final class TransferPolicy {
             }
         }
         avoidedLeafIds.addAll(uncoveredLeafIds);
-        return filter::isRowNeeded;
+        return filter::findNeededRows;
     }
 
     /** Returns false if the leaf's next frame may need the values of most rows. */

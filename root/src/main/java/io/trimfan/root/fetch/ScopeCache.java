@@ -1,5 +1,7 @@
 package io.trimfan.root.fetch;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
@@ -8,6 +10,7 @@ import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,7 @@ final class ScopeCache {
         }
         RowLookup lookup = new RowLookup(ids, groups, nowNanos);
         @Nullable CacheEntry[] entries = table.findEntries(ids, coverage, nowNanos);
+        BitSet rowsLackingValues = findRowsLackingValues(ids, entries, demand);
         Row completeRow = null;
         int refreshPhase = (int) Math.unsignedMultiplyHigh(nowNanos * 0x9E37_79B9_7F4A_7C15L, STALE_REFRESH_PERIOD);
         for (int index = 0; index < ids.length; index++) {
@@ -60,7 +64,7 @@ final class ScopeCache {
             if (entry == null
                     || entry.isExpired(nowNanos)
                     || hasStaleRequiredGroup(entry.row(), requiredGroups)
-                    || lacksValues(id, entry, demand)) {
+                    || rowsLackingValues.get(index)) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
                 continue;
             }
@@ -116,10 +120,30 @@ final class ScopeCache {
     }
 
     /** The store no longer has the values of a changed row, so a leaf that lacks them could not be given them. */
-    private static boolean lacksValues(long id, CacheEntry entry, ValueDemand demand) {
-        Row row = entry.row();
-        return row != null
-                && !row.hasValues()
-                && (entry.state() == State.CHANGED || demand.needsValues(id, row.getValueRevision()));
+    private static BitSet findRowsLackingValues(long[] ids, @Nullable CacheEntry[] entries, ValueDemand demand) {
+        BitSet rows = new BitSet(ids.length);
+        for (int index = 0; index < ids.length; index++) {
+            CacheEntry entry = entries[index];
+            Row row = entry == null ? null : entry.row();
+            if (row != null && !row.hasValues()) {
+                rows.set(index);
+            }
+        }
+        long[] rowIds = new long[rows.cardinality()];
+        long[] valueRevisions = new long[rowIds.length];
+        for (int position = 0, index = -1; position < rowIds.length; position++) {
+            index = rows.nextSetBit(index + 1);
+            rowIds[position] = ids[index];
+            valueRevisions[position] =
+                    requireNonNull(requireNonNull(entries[index]).row()).getValueRevision();
+        }
+        BitSet neededRows = demand.findNeededRows(rowIds, valueRevisions);
+        for (int position = 0, index = -1; position < rowIds.length; position++) {
+            index = rows.nextSetBit(index + 1);
+            rows.set(
+                    index,
+                    neededRows.get(position) || requireNonNull(entries[index]).state() == State.CHANGED);
+        }
+        return rows;
     }
 }

@@ -1,15 +1,21 @@
 package io.trimfan.root.fetch;
 
+import java.util.BitSet;
+
 /** Tells a {@link RowCache} whether a request needs the values of a row of which it has only the current revision. */
 @FunctionalInterface
 public interface ValueDemand {
-    ValueDemand ALWAYS = (_, _) -> true;
+    ValueDemand ALWAYS = (entityIds, _) -> {
+        BitSet rows = new BitSet(entityIds.length);
+        rows.set(0, entityIds.length);
+        return rows;
+    };
 
     /** For a request that reports its inputs, which include the groups that no model reads. */
     ValueDemand EVERY_GROUP = new ValueDemand() {
         @Override
-        public boolean needsValues(long entityId, long valueRevision) {
-            return true;
+        public BitSet findNeededRows(long[] entityIds, long[] valueRevisions) {
+            return ALWAYS.findNeededRows(entityIds, valueRevisions);
         }
 
         @Override
@@ -18,8 +24,8 @@ public interface ValueDemand {
         }
     };
 
-    /** True makes the row a miss, and false yields a row without values. Called on the thread of the lookup. */
-    boolean needsValues(long entityId, long valueRevision);
+    /** Returns the indexes of the rows that become misses. The others stay without values. Called on the thread of the lookup. */
+    BitSet findNeededRows(long[] entityIds, long[] valueRevisions);
 
     /** Whether a row with any stale group is fetched again. If that fails, the request still uses the cached row. */
     default boolean needsEveryGroup() {

@@ -14,6 +14,7 @@ import io.trimfan.store.backend.FetchPart;
 import io.trimfan.transport.ManualScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -132,7 +133,7 @@ class RowCacheFeedTest {
         reportChanges(1100, 2);
 
         var _ = cache.lookUpRows(
-                Scope.CANDIDATE, new long[] {1, 2}, NO_GROUPS, (_, _) -> false, scheduler.getNanoTime());
+                Scope.CANDIDATE, new long[] {1, 2}, NO_GROUPS, (_, _) -> new BitSet(), scheduler.getNanoTime());
         assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(2L));
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.TrimfanException;
@@ -19,6 +20,7 @@ import io.trimfan.transport.ManualScheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -256,7 +258,10 @@ class RowCacheTest {
                         .mapToObj(id -> TestRows.createRow(id + 7, 1024))
                         .toArray(Row[]::new));
         List<Long> askedRevisions = new ArrayList<>();
-        ValueDemand demand = (id, revision) -> askedRevisions.add(revision) && id == 1;
+        ValueDemand demand = (askedIds, revisions) -> {
+            askedRevisions.addAll(Longs.asList(revisions));
+            return BitSet.valueOf(new long[] {1L << Longs.indexOf(askedIds, 1)});
+        };
 
         RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {0, 1, 1999, 5000}, NO_GROUPS, demand, 0);
         assertThat(askedRevisions).containsExactly(7L, 8L);
