@@ -24,6 +24,7 @@ class JvmOptionsTest {
             "io.netty.buffer",
             "java.lang",
             "java.net",
+            "java.util.concurrent.locks",
             "java.util.jar",
             "java.util.zip",
             "jdk.internal.classfile",
