@@ -40,3 +40,14 @@ compilers, which fell over the first minute. So the loader and the compilers kee
 With a 2 GB heap, a root's young collections took 2.3 to 9.9 ms (25 in a row). On a 32 GB machine the default heap grew to 12 GB, and they took 10 to
 21 ms. So the default is now 1 GB plus twice the cache. The script derives it, because a running JVM cannot lower its limit. A store node's copied 12 to 15 MB of recent log
 entries, in a median of 19 ms. With a young generation of 48 MB in place of 192 the median is 5.5 ms.
+
+A root's log later showed two defects:
+
+- **Full collections for `Metadata GC Threshold`,** of 47, 100 and 175 ms. They came during the warm-up, but any class that is loaded later
+  could start the next. `MetaspaceSize` is now set for every role.
+- **Young collections did not free the cache's dropped slabs.** The record that pointed to a slab had been promoted, and G1 keeps a humongous array
+  that any old object refers to, even a dead one. The heap after a collection grew by about 120 MB each time, until a marking cycle. With that
+  reference cleared it stayed at 680, 671 and 672 MB.
+
+Before the second fix, a root of the main job paused for 2 to 7 ms once the machine had free cores, and for 14 to 42 ms in the first seconds, when
+it had none. A young collection is about 20 ms of work for four threads, and copies 3.4 MB. So the limit of 10 ms holds only with free cores.

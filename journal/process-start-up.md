@@ -107,6 +107,33 @@ Rows are single runs.
   archive a module graph that has an incubator module, so with the Vector API the cache has neither linked classes nor profiles. It stays optional.
 - Pre-touching a 2 GB heap took 0.3 CPU s on pages that the virtual machine had used before, and 8 to 10 s on new ones.
 
+## Ten seconds on four cores
+
+A profile of a start on a busy machine, in CPU seconds of 45: C2 13, C1 5.6, the warm-up's own requests 9, loading classes 4.5, static
+initializers 2, linking lambdas 1.3. No method took more than 0.6. Pre-touching the heap adds 1 to 8.
+
+Three roots started at once, each pinned to 4 cores of an otherwise idle machine, with 80 leaves. Cells list three starts.
+
+| Variant | Wall s | CPU s | Of that C2 |
+| --- | --- | --- | --- |
+| Before | 11.8, 9.4, 10.2 | 34.0, 26.3, 28.5 | 13.5, 12.3, 13.4 |
+| A raw HTTP/2 client in place of Armeria's; 500 engine calls and 400 API calls | 11.7, 9.2, 9.6 | 30.1, 24.2, 24.7 | 11.9, 11.2, 11.4 |
+| **Chosen:** also [lower inlining limits and C2 thresholds](root-cpu.md#the-jit-compiler) | 9.8, 7.0, 9.2 | 27.0, 19.8, 22.8 | 9.0, 7.9, 9.0 |
+
+The same root had needed 14 to 19 s on the reference cluster, whose machines are slower. These gains alone will not bring that to 10.
+
+- Armeria's client initialized Bouncy Castle's elliptic curves even for plain text. At first its removal seemed to gain nothing, because
+  the warm-up ran until its CPU limit either way.
+- Armeria's gRPC service generates JSON marshallers with Byte Buddy, for 1.5 s, in a static initializer. Health checks need that service.
+- **An ahead-of-time cache with linked classes and profiles gains little.** Loading the Vector API's module after the start, through
+  `jdk.internal.module.Modules`, made the cache's assembly fail. With the two classes that use it replaced by stubs, one start each took 30.0 CPU s
+  without a cache, 31.5 with it, and 27.9 with it but without its profiles, which more than double C1's work. So the root keeps the Vector API.
+- Not tried: pre-touching the heap in the background, and starting the warm-up while the store and the registry connect. The second would
+  initialize Netty's classes on two threads at once.
+
+A new root of warm leaves then reads their history, 4,096 changes per answer at 70 to 95 ns each. For its first few hundred requests that
+is about 10 ms per request, twice its usual CPU time.
+
 ## Ports
 
 | Option | Problem |
