@@ -3,8 +3,9 @@ package io.trimfan.store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityKey;
-import io.trimfan.core.change.StoredEntity;
+import io.trimfan.core.change.LiveRow;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.backend.LayoutCache;
@@ -33,6 +34,7 @@ final class RowDecoder {
     }
 
     CompletableFuture<List<RowRead>> decodeRows() {
+        ChangeRule rule = new ChangeRule(layouts::findLayout);
         for (int index = reads.size(); index < encoded.rows().length; index++) {
             byte[] bytes = encoded.rows()[index];
             try {
@@ -41,10 +43,10 @@ final class RowDecoder {
                         return loadLayout(layoutId).thenCompose(_ -> decodeRows());
                     }
                 }
-                Row row = bytes == null ? null : RowFormat.decode(bytes, layouts::findLayout);
-                long ttlMillis = encoded.ttlMillis().length == 0 ? StoredEntity.NEVER : encoded.ttlMillis()[index];
+                LiveRow live = encoded.expiryFilter().filterRow(index, rule);
+                Row row = live.row() == null ? null : RowFormat.decode(live.row(), layouts::findLayout);
                 reads.add(new RowRead(
-                        row, encoded.ageNanos(), encoded.superseded().get(index), ttlMillis, null));
+                        row, encoded.ageNanos(), encoded.superseded().get(index), live.ttlMillis(), null));
             } catch (TrimfanException e) {
                 EntityKey key = keyByIndex.apply(index);
                 reads.add(RowRead.ofFailure(

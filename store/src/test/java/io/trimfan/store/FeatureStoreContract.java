@@ -284,7 +284,12 @@ public abstract class FeatureStoreContract {
         assertThat(fetchRow(1).copyGroups()).containsExactly(createGroup("kept"));
         assertThat(fetchRow(1).getRevision()).isPositive().isNotEqualTo(revisions[0]);
         assertThat(fetchRow(2).getRevision()).isEqualTo(revisions[2]);
-        assertThat(scanEntities(store)).containsOnlyKeys(1L, 2L);
+
+        // Reads omit the groups before the store has removed them, and the removal does not change the revision again.
+        long revision = fetchRow(1).getRevision();
+        await().atMost(Duration.ofSeconds(60))
+                .untilAsserted(() -> assertThat(scanEntities(store)).containsOnlyKeys(1L, 2L));
+        assertThat(fetchRow(1).getRevision()).isEqualTo(revision);
     }
 
     @Test

@@ -28,7 +28,7 @@ class RowDecoderTest {
             List<RowRead> reads = awaitResult(new RowDecoder(
                             new LayoutCache(backend),
                             index -> new EntityKey(Scope.USER, index),
-                            EncodedRows.ofCurrent(rows))
+                            EncodedRows.ofCurrent(rows, new byte[rows.length][], 0))
                     .decodeRows());
 
             assertThat(reads.get(0).failure()).hasMessageContaining("user id=0: stored row of 2 bytes");

@@ -4,6 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.collect.Sets;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
@@ -23,6 +24,7 @@ public final class ChangeRule {
     public static final Duration RETENTION = Duration.ofDays(7);
 
     private static final Duration MALFORMED_SWEEP_DELAY = Duration.ofMinutes(10);
+    private static final EntityChange ANY_EXPIRY = EntityChange.ofExpiry(Scope.CANDIDATE, 0);
 
     /** The entity after a change. Even a skipped change may alter it. */
     public record Result(ChangeOutcome outcome, StoredEntity entity) {
@@ -77,6 +79,25 @@ public final class ChangeRule {
             changedGroups = Sets.union(changedGroups, shortenedGroups);
         }
         return new RowTransition(key, previousRow.getRevision(), row.getRevision(), changedGroups);
+    }
+
+    /** Omits the groups that have expired by {@code timeMillis}, which a store may take long to remove. */
+    public LiveRow readRow(StoredEntity entity, long timeMillis) {
+        StoredEntity live = entity;
+        long expiryMillis = getRowExpiryMillis(live);
+        if (expiryMillis <= timeMillis) {
+            live = applyEvent(entity, ANY_EXPIRY, timeMillis).entity();
+            expiryMillis = getRowExpiryMillis(live);
+        }
+        return new LiveRow(
+                live.hasRow() ? live.row() : null,
+                expiryMillis == StoredEntity.NEVER ? expiryMillis : expiryMillis - timeMillis);
+    }
+
+    /** Malformed metadata fails only the entity's writes. */
+    private static long getRowExpiryMillis(StoredEntity entity) {
+        Long expiryMillis = entity.hasRow() && entity.metadata().length > 0 ? tryDecode(entity::getExpiryMillis) : null;
+        return expiryMillis == null ? StoredEntity.NEVER : expiryMillis;
     }
 
     private Result applyEvent(StoredEntity previous, EntityChange change, long commitMillis) {

@@ -1,8 +1,7 @@
 package io.trimfan.storeserver.state;
 
 import io.trimfan.core.Bytes;
-import io.trimfan.core.TrimfanException;
-import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.LiveRow;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
@@ -35,36 +34,18 @@ public final class ShardReader implements AutoCloseable {
                         .toList(),
                 Bytes.MAX_BUFFER_SIZE);
         for (int index = 0; index < ids.length; index++) {
-            StoredEntity entity = StoredEntity.decode(values[index]);
-            long expiryMillis = getExpiryMillis(entity);
-            if (expiryMillis <= clock.timeMillis()) {
-                entity = clock.rule()
-                        .applyChange(entity, EntityChange.ofExpiry(scopes[index], ids[index]), clock.timeMillis())
-                        .entity();
-                expiryMillis = getExpiryMillis(entity);
-            }
-            if (entity.hasRow()) {
-                rows[index] = entity.row();
-            }
-            if (expiryMillis != StoredEntity.NEVER) {
+            LiveRow live = clock.rule().readRow(StoredEntity.decode(values[index]), clock.timeMillis());
+            rows[index] = live.row();
+            if (live.ttlMillis() != StoredEntity.NEVER) {
                 if (ttlMillis.length == 0) {
                     ttlMillis = new long[ids.length];
                     Arrays.fill(ttlMillis, StoredEntity.NEVER);
                 }
                 // The clock may be a whole tick older than the proof.
-                ttlMillis[index] = expiryMillis - clock.timeMillis() - LogClock.TICK_INTERVAL.toMillis();
+                ttlMillis[index] = live.ttlMillis() - LogClock.TICK_INTERVAL.toMillis();
             }
         }
         return new Rows(proof, rows, ttlMillis);
-    }
-
-    private static long getExpiryMillis(StoredEntity entity) {
-        try {
-            return entity.hasRow() ? entity.getExpiryMillis() : StoredEntity.NEVER;
-        } catch (TrimfanException _) {
-            // Malformed metadata fails the entity's writes, and must not fail a read of other entities.
-            return StoredEntity.NEVER;
-        }
     }
 
     public byte @Nullable [] readLayout(long layoutId) {

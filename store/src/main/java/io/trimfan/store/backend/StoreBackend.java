@@ -1,7 +1,10 @@
 package io.trimfan.store.backend;
 
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.LiveRow;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
@@ -27,13 +30,22 @@ public interface StoreBackend extends AutoCloseable {
      * @param rows null where the store has no such entity
      * @param ageNanos the rows may lack the writes of other processes from this long before the start of the fetch
      * @param superseded the indexes of the rows that may lack a change that the feed has already reported
-     * @param ttlMillis each row's {@link io.trimfan.store.RowRead#ttlMillis}, or empty if the store names none
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded, long[] ttlMillis) {
-        public static EncodedRows ofCurrent(byte[] @Nullable [] rows) {
-            return new EncodedRows(rows, 0, new BitSet(0), new long[0]);
+    record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded, ExpiryFilter expiryFilter) {
+        /** {@code timeMillis} is the store's time at the start of the fetch, or later. */
+        public static EncodedRows ofCurrent(byte[] @Nullable [] rows, byte[] @Nullable [] metadata, long timeMillis) {
+            return new EncodedRows(
+                    rows,
+                    0,
+                    new BitSet(0),
+                    (index, rule) -> rule.readRow(StoredEntity.ofParts(rows[index], metadata[index]), timeMillis));
         }
+    }
+
+    /** Applies expiry to the row at an index of {@link EncodedRows}. {@code rule} knows that row's layouts. */
+    interface ExpiryFilter {
+        LiveRow filterRow(int index, ChangeRule rule);
     }
 
     /**

@@ -48,6 +48,6 @@ final class ShardClient {
                         reply.rows(),
                         linearizable ? 0 : reply.ageNanos(),
                         reportedChanges.findChangedAfter(keys, reply.index()),
-                        reply.ttlMillis()));
+                        (index, _) -> reply.getRow(index)));
     }
 }

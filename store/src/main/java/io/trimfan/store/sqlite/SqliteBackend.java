@@ -86,9 +86,7 @@ public final class SqliteBackend implements StoreBackend {
     @Override
     public List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable) {
         return FetchPart.startPartsByScope(
-                keys,
-                (scope, ids) -> submitQuery(connection -> connection.readRows(scope, ids))
-                        .thenApply(EncodedRows::ofCurrent));
+                keys, (scope, ids) -> submitQuery(connection -> connection.readRows(scope, ids)));
     }
 
     @Override

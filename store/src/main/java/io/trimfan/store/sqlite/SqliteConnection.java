@@ -9,6 +9,7 @@ import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.backend.StoreFutures;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -134,15 +135,17 @@ final class SqliteConnection implements AutoCloseable {
         }
     }
 
-    byte[] @Nullable [] readRows(Scope scope, long[] ids) throws SQLException {
+    EncodedRows readRows(Scope scope, long[] ids) throws SQLException {
         // A JSON array is one parameter, so one prepared statement serves any number of IDs.
-        String sql = "SELECT ids.key, row FROM json_each(?) ids CROSS JOIN " + getTable(scope)
-                + " stored ON stored.id = ids.value";
+        String sql = "SELECT ids.key, row, metadata FROM json_each(?) ids CROSS JOIN " + getTable(scope)
+                + " stored ON stored.id = ids.value LEFT JOIN " + getMetadataTable(scope) + " m ON m.id = stored.id";
+        byte[] @Nullable [] metadata = new byte[ids.length][];
         byte[] @Nullable [] rows = new byte[ids.length][];
         try (ResultSet result = prepareStatement(sql, Arrays.toString(ids)).executeQuery()) {
             for (long byteCount = 0; result.next(); ) {
                 byte[] row = result.getBytes(2);
                 rows[result.getInt(1)] = row;
+                metadata[result.getInt(1)] = result.getBytes(3);
                 byteCount += row.length;
                 if (byteCount > Bytes.MAX_BUFFER_SIZE) {
                     throw new TrimfanException(
@@ -154,7 +157,7 @@ final class SqliteConnection implements AutoCloseable {
                 }
             }
         }
-        return rows;
+        return EncodedRows.ofCurrent(rows, metadata, System.currentTimeMillis());
     }
 
     StoredEntity readEntity(EntityKey key) throws SQLException {

@@ -59,6 +59,8 @@ public final class ValkeyBackend implements StoreBackend {
     /** Separate from rowHedges, because every fetch that needs a layout waits for the same read. */
     private final ReadLimiter layoutHedges = new ReadLimiter(MAX_PENDING_HEDGES);
 
+    private volatile long serverClockOffsetMillis;
+
     private ValkeyBackend(ValkeyNode node, StoreUri.Valkey uri) {
         this.node = node;
         feedKind = uri.feedKind();
@@ -71,18 +73,19 @@ public final class ValkeyBackend implements StoreBackend {
 
     @Override
     public List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable) {
-        return FetchPart.startPartsByScope(
-                keys, (scope, ids) -> readRows(scope, ids).thenApply(EncodedRows::ofCurrent));
+        return FetchPart.startPartsByScope(keys, this::readRows);
     }
 
-    private CompletableFuture<byte[] @Nullable []> readRows(Scope scope, long[] ids) {
-        CompletableFuture<byte[] @Nullable []> firstAttempt =
-                firstAttempts.submitRead(() -> ValkeyRead.readRows(node, Purpose.READ, scope, ids));
+    private CompletableFuture<EncodedRows> readRows(Scope scope, long[] ids) {
+        long timeMillis = System.currentTimeMillis() + serverClockOffsetMillis;
+        CompletableFuture<EncodedRows> firstAttempt =
+                firstAttempts.submitRead(() -> ValkeyRead.readRows(node, Purpose.READ, scope, ids, timeMillis));
         CompletableFuture<Boolean> lateness = detectLateness(firstAttempt);
         // A second attempt would double the load of a server that is busy, and so keep it late.
         CompletableFuture<Boolean> stall = lateness.thenApply(late ->
                 late && (firstAttempt.isDone() || !node.getReadWindow().hasAnsweredWithin(HEDGE_DELAY.dividedBy(2))));
-        return hedgeRead(firstAttempt, stall, rowHedges, () -> ValkeyRead.readRows(node, Purpose.HEDGE, scope, ids));
+        return hedgeRead(
+                firstAttempt, stall, rowHedges, () -> ValkeyRead.readRows(node, Purpose.HEDGE, scope, ids, timeMillis));
     }
 
     @Override
@@ -165,14 +168,18 @@ public final class ValkeyBackend implements StoreBackend {
                                 .getCommands()
                                 .zrange(
                                         ValkeyKeys.EXPIRIES,
-                                        ZRange.byScore(Range.create(
-                                                        0L,
-                                                        ServerInfo.parse(reply).getTimeMillis()))
+                                        ZRange.byScore(Range.create(0L, recordServerTime(reply)))
                                                 .limit(0, maxCount))))
                 .thenApply(keys -> keys.stream()
                         .map(ValkeyKeys::decodeRowKey)
                         .map(key -> EntityChange.ofExpiry(key.scope(), key.id()))
                         .toList());
+    }
+
+    private long recordServerTime(String info) {
+        long timeMillis = ServerInfo.parse(info).getTimeMillis();
+        serverClockOffsetMillis = timeMillis - System.currentTimeMillis();
+        return timeMillis;
     }
 
     @Override

@@ -15,11 +15,12 @@ import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.CommandType;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.valkey.ValkeyNode.Purpose;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,9 +37,10 @@ final class ValkeyRead {
 
     private final byte[][] keys;
     private final byte[][] rows;
+    private final byte[][] metadata;
     private final AtomicLong byteCount = new AtomicLong();
 
-    /** Copies the values of an MGET reply to their indexes in {@code rows}. */
+    /** Copies the values of an MGET reply to their indexes in {@code rows} and {@code metadata}. */
     private final class RowsOutput extends CommandOutput<byte[], byte[], List<Integer>> {
         private int valueCount;
 
@@ -49,7 +51,7 @@ final class ValkeyRead {
         @Override
         public void set(@Nullable ByteBuffer value) {
             if (value != null && byteCount.addAndGet(value.remaining()) <= MAX_BYTES) {
-                rows[output.get(valueCount)] = codec.decodeValue(value);
+                (valueCount % 2 == 0 ? rows : metadata)[output.get(valueCount) / 2] = codec.decodeValue(value);
             }
             valueCount++;
         }
@@ -73,14 +75,13 @@ final class ValkeyRead {
     }
 
     private ValkeyRead(Scope scope, long[] ids) {
-        keys = Arrays.stream(ids)
-                .mapToObj(id -> ValkeyKeys.encodeRowKey(scope, id))
-                .toArray(byte[][]::new);
-        rows = new byte[keys.length][];
+        keys = ValkeyKeys.encodeEntityKeys(EntityKey.listKeys(scope, ids));
+        rows = new byte[ids.length][];
+        metadata = new byte[ids.length][];
     }
 
-    /** Returns each ID's encoded row, or null. */
-    static CompletableFuture<byte[] @Nullable []> readRows(ValkeyNode node, Purpose purpose, Scope scope, long[] ids) {
+    static CompletableFuture<EncodedRows> readRows(
+            ValkeyNode node, Purpose purpose, Scope scope, long[] ids, long timeMillis) {
         ValkeyRead attempt = new ValkeyRead(scope, ids);
         Supplier<CompletableFuture<Void>> read = () -> node.getProvenConnection(purpose)
                 .thenCompose(connection -> attempt.readServer(connection, node::requestPoll));
@@ -90,7 +91,7 @@ final class ValkeyRead {
                 : read.get()
                         .exceptionallyCompose(failure ->
                                 ValkeyConnection.isConnectionLoss(failure) ? read.get() : failedFuture(failure));
-        return result.thenApply(_ -> attempt.rows);
+        return result.thenApply(_ -> EncodedRows.ofCurrent(attempt.rows, attempt.metadata, timeMillis));
     }
 
     /** Blocks, and throws if the server refuses a command that every fetch sends. */

@@ -5,6 +5,8 @@ import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.LiveRow;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.store.member.NodeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,11 @@ public sealed interface Reply extends StoreMessage {
      *
      * @param ttlMillis each row's {@link io.trimfan.store.RowRead#ttlMillis}, or empty if no row expires
      */
-    record Rows(long index, long ageNanos, byte[] @Nullable [] rows, long[] ttlMillis) implements Reply {}
+    record Rows(long index, long ageNanos, byte[] @Nullable [] rows, long[] ttlMillis) implements Reply {
+        public LiveRow getRow(int position) {
+            return new LiveRow(rows[position], ttlMillis.length == 0 ? StoredEntity.NEVER : ttlMillis[position]);
+        }
+    }
 
     /**
      * The entities that changed up to {@code index}.

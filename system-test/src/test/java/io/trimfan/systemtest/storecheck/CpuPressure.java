@@ -10,7 +10,7 @@ import java.time.Duration;
 /** Prints when the machine is short of CPU time, which makes a healthy root refuse requests. It excuses no violation. */
 final class CpuPressure {
     private static final Path FILE = Path.of("/proc/pressure/cpu");
-    private static final double MIN_REPORTED_SHARE = 0.5;
+    private static final double MIN_REPORTED_SHARE = 0.8;
 
     private CpuPressure() {}
 
