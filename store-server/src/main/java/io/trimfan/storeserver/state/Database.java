@@ -3,9 +3,7 @@ package io.trimfan.storeserver.state;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +20,6 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -45,15 +42,7 @@ final class Database implements AutoCloseable {
     private static final double MEMTABLE_BLOOM_RATIO = 0.02;
 
     static {
-        // By default RocksDB deletes its extracted library at exit, so every killed process would leave a copy.
-        try {
-            Path libraryDirectory = Files.createTempDirectory("trimfan-rocksdb");
-            NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toString());
-            FileUtils.deleteFully(libraryDirectory);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        RocksDB.loadLibrary();
+        RocksRuntime.initializeOnce();
     }
 
     /** A key and its value. */
@@ -82,8 +71,10 @@ final class Database implements AutoCloseable {
                     // Most reads are of rows that no memtable has. This spares them a search of each.
                     .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
                     .setMemtableWholeKeyFiltering(true)
-                    .setMaxBackgroundJobs(3)
+                    .setMaxBackgroundJobs(RocksRuntime.COMPACTION_THREAD_COUNT + 1)
+                    // The log's fsync waits behind whatever flushes and compactions have queued on the disk.
                     .setBytesPerSync(1 << 20)
+                    .setStrictBytesPerSync(true)
                     .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                     .setAvoidFlushDuringShutdown(true)
                     .setTableFormatConfig(
