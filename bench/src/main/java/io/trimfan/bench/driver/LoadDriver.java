@@ -50,9 +50,11 @@ final class LoadDriver implements AutoCloseable {
     // A late response is incomplete, but its scores are still checked if it arrives within this time.
     private static final Duration LATE_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
 
+    private record Sender(SendQueue queue, RequestEncoder encoder) {}
+
     private final DrivePlan plan;
     private final RequestGenerator generator;
-    private final Map<Executor, RequestEncoder> encoderByEventLoop = new HashMap<>();
+    private final Map<Executor, Sender> senderByEventLoop = new HashMap<>();
     private final RandomGenerator random;
     private final Duration deadline;
     private final Duration timeout;
@@ -72,7 +74,8 @@ final class LoadDriver implements AutoCloseable {
         Workload workload = plan.workload();
         generator = new RequestGenerator(workload);
         Dataset dataset = new Dataset(workload);
-        eventLoops.forEach(eventLoop -> encoderByEventLoop.put(eventLoop, new RequestEncoder(dataset)));
+        eventLoops.forEach(eventLoop ->
+                senderByEventLoop.put(eventLoop, new Sender(new SendQueue(eventLoop), new RequestEncoder(dataset))));
         random = Seeds.createRandom(workload.seed(), "driver " + plan.driverIndex(), plan.trialIndex());
         deadline = Duration.ofMillis(workload.traffic().deadlineMillis());
         timeout = deadline.plus(LATE_RESPONSE_TIMEOUT);
@@ -152,12 +155,12 @@ final class LoadDriver implements AutoCloseable {
 
     void sendRequest(double origin, double scheduledAt) {
         long number = random.nextLong();
-        Executor eventLoop = eventLoops.next();
+        Sender sender = requireNonNull(senderByEventLoop.get(eventLoops.next()));
         openCallCount++;
-        eventLoop.execute(() -> startCall(eventLoop, number, origin, scheduledAt));
+        sender.queue().execute(() -> startCall(sender.encoder(), number, origin, scheduledAt));
     }
 
-    private void startCall(Executor eventLoop, long number, double origin, double scheduledAt) {
+    private void startCall(RequestEncoder encoder, long number, double origin, double scheduledAt) {
         double sendDelay = BenchClock.getSeconds() - origin - scheduledAt;
         // The driver is starved of CPU. The request already counts as late, and sending it would prolong the backlog.
         if (sendDelay * 1000 > plan.workload().traffic().deadlineMillis()) {
@@ -172,7 +175,7 @@ final class LoadDriver implements AutoCloseable {
             return;
         }
         GeneratedRequest request = generator.generateRequest(number, generator.getPopularityEpoch(scheduledAt));
-        byte[] body = requireNonNull(encoderByEventLoop.get(eventLoop)).encodeRequest(request);
+        byte[] body = encoder.encodeRequest(request);
         double sentAt = BenchClock.getSeconds();
         var _ = client.send(new Call<>(METHOD, body, new Metadata(), deadline, timeout, ResponseDigest::isDegraded))
                 .whenComplete((reply, failure) -> {

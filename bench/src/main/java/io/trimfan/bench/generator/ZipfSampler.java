@@ -70,6 +70,9 @@ final class ZipfSampler {
     }
 
     private double invertIntegral(double area) {
+        if (exponent == 0) {
+            return area;
+        }
         return StrictMath.exp(logarithmic ? area : StrictMath.log(area * (1 - exponent)) / (1 - exponent));
     }
 }
