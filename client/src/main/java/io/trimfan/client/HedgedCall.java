@@ -110,8 +110,8 @@ final class HedgedCall<Q, R> {
     }
 
     /**
-     * Hedges {@code attempt} if it is unusually slow, or if its connection has not answered a health check since the
-     * previous check. A busy root still answers those, so ordinary latency spends no budget.
+     * Hedges {@code attempt} if it is unusually slow. It counts as stalled if its connection has not answered a health
+     * check since the previous check. That alone is no reason for a hedge, because a busy link delays health checks too.
      */
     private void checkAttempt(Attempt attempt, boolean wasEjected) {
         if (attempt.openCall == null) {
@@ -126,10 +126,8 @@ final class HedgedCall<Q, R> {
             // If the root itself has stalled, none of its connections answers, so it gets no hedge to add to its load.
             attempt.connection.getRoot().getConnections().forEach(other -> other.ejectIfSilentSince(silenceStartNanos));
         }
-        if (wasEjected && isEjected) {
-            tryAnotherAttempt(Reason.STALLED);
-        } else if (policy.isUnusuallySlow(ageNanos)) {
-            tryAnotherAttempt(Reason.SLOW);
+        if (policy.isUnusuallySlow(ageNanos)) {
+            tryAnotherAttempt(wasEjected && isEjected ? Reason.STALLED : Reason.SLOW);
         }
         if (attempt == attempts.getLast() && hasTimeForAttempt()) {
             setTimer(deadlineNanos / CHECK_INTERVAL_DIVISOR, () -> checkAttempt(attempt, isEjected));
