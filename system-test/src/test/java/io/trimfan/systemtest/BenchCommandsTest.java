@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.core.Json;
 import io.trimfan.launcher.ClusterSpec;
+import io.trimfan.launcher.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -26,16 +27,7 @@ class BenchCommandsTest {
         Path reportFile = directory.resolve("report.json");
         Instant startTime = Instant.now();
 
-        Cli.runCommand(
-                        "bench",
-                        "run",
-                        WORKLOAD,
-                        "--report",
-                        reportFile,
-                        "--feature-store=sqlite",
-                        "--root-option=warm-up=off",
-                        "--leaf-option=warm-up=off",
-                        "--warmup=5s")
+        Cli.runCommand("bench", "run", WORKLOAD, "--report", reportFile, "--feature-store=sqlite", "--warmup=5s")
                 .assertSuccess();
 
         JsonNode report = Json.MAPPER.readTree(reportFile.toFile());
@@ -51,8 +43,12 @@ class BenchCommandsTest {
         Path state = directory.resolve("state.json");
         Path first = directory.resolve("first.json");
         Path second = directory.resolve("second.json");
-        try (TestCluster cluster =
-                TestCluster.start(3, spec -> spec.replicaCount(1).security(ClusterSpec.Security.TLS))) {
+        try (TestCluster cluster = TestCluster.start(
+                3,
+                spec -> spec.replicaCount(1)
+                        .security(ClusterSpec.Security.TLS)
+                        .addArguments(NodeRole.ROOT, "--warm-up=on")
+                        .addArguments(NodeRole.LEAF, "--warm-up=on"))) {
             cluster.runCommand("bench", "prepare", WORKLOAD, "--state", state);
             cluster.tryCommand("bench", "drive", "../workloads/small.json", "--state", state)
                     .assertFailure("differs in more than traffic and events");

@@ -16,8 +16,6 @@ class RowReuseTest {
                         "--json",
                         "--row-reuse=on",
                         "--feature-store=sqlite",
-                        "--root-option=warm-up=off",
-                        "--leaf-option=warm-up=off",
                         "--leaf-option=row-cache-megabytes=1")
                 .assertSuccess()
                 .parseJson();
