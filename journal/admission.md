@@ -82,6 +82,35 @@ The count is `trimfan.root.late.responses`, which ends before encoding. In one t
 34 ms late. A driver that shares the cluster's cores still receives responses late, and completes no more than before: 5 to 33%, against 1 to 22%.
 It reads too slowly: in one run, 10 MB stood in its sockets' receive queues, and at most 1.6 MB in the root's send queues.
 
+### The driver was the slow client
+
+Some runs still had late responses, so each one was logged with its stages, in 48 runs on 4 cores each of an otherwise idle machine. Half of the runs
+shared their cores with three busy loops.
+
+| Root | Runs of 12 with over 20 late responses before encoding |
+| --- | --- |
+| Unchanged | 3 |
+| Encodes the finished responses before it admits a call | 6 |
+| Reads a connection once per poll | 2 |
+| Both | 6 |
+
+The guess behind both designs was that the API thread lets new calls outrank finished responses. Neither helped. In most late
+responses the body, which holds `deadline_ms`, had arrived when the response was due or later, by up to 1.4 s. Others had a `grpc-timeout` that was
+almost used up. On a busy machine, refusals took 1.5 s to be read. So the delay was in the driver, which had the fault that `StepQueue` removed from the root: once
+behind its schedule, its event loop generated requests for up to a second without polling its sockets.
+
+`SendQueue` now starts at most 32 requests between two polls. These runs had 4 cores of a machine at a load average of 50 to 85:
+
+| Driver | Unsent, of 5,126 | Late at the root, after encoding | Client's maximum, ms |
+| --- | --- | --- | --- |
+| No limit | 0, 0, 626, 2,529, 3,093 | 0, 0, 56, 0, 14 | 2,472 to 4,314 |
+| One request per poll | 3,665, 4,059 | 0, 0 | 880, 940 |
+| 32 per poll. **Chosen.** | 0, 218, 294, 2,669, 4,314 | 2, 0, 0, 2, 6 | 608 to 1,096 |
+
+One request per poll looked like a fix, but hid the overload: each request needed its own write, so the driver sent too few. The last row also
+draws uniform IDs without a logarithm, which was not measured by itself. Its late responses were at most 78 ms late. The root's collections took up to
+288 ms on those starved cores, against a margin of 62 ms. The report's `late_responses` now counts until the response is encoded.
+
 ## Recorded delays
 
 `RecordedDelays` replays 30 s of a probe on virtual machines: a root of 4 cores sent 25 kB every 10 ms to each of 80 leaves on 40

@@ -25,6 +25,8 @@ final class RootFigures {
                 counters.merge(matcher.group(1), Math.round(value), Long::sum);
             }
         });
+        // The series of that name ends before the response is encoded.
+        counters.replace("late_responses", Math.round(measurements.getCounter("trimfan_api_late_responses_total")));
         return counters;
     }
 

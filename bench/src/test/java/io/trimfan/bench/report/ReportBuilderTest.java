@@ -69,6 +69,13 @@ class ReportBuilderTest {
     }
 
     @Test
+    void rootsLateResponsesIncludeTheTimeToEncode() {
+        trial.counters.put("trimfan_root_late_responses_total", 1.0);
+        trial.counters.put("trimfan_api_late_responses_total", 5.0);
+        assertThat(trial.buildReport().rootCounters()).containsEntry("late_responses", 5L);
+    }
+
+    @Test
     void flawlessTrialPassesWithTheDocumentedKeys() {
         JsonNode json = Json.MAPPER.valueToTree(trial.buildReport());
         assertThat(json.get("passed").asBoolean()).isTrue();
