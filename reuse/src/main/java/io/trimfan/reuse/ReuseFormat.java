@@ -25,6 +25,7 @@ import java.util.List;
  * [0,16)  the ID of the base signature
  * [16,24) the first position of the base signature's change journal that the root has not read
  * one bit per row, set if the row is to be derived
+ * unless the signatures {@linkplain #haveEqualKeys have equal keys}, for each such row: its key for the base, and its own
  * each such row: the packed groups of the {@linkplain #findAddedFeatures added features}, without sizes
  * </pre>
  *
@@ -85,6 +86,11 @@ public final class ReuseFormat {
                 .filter(feature ->
                         feature.scope() == Scope.CANDIDATE && !feature.equals(base.findFeature(feature.name())))
                 .toList());
+    }
+
+    /** A key covers the candidate groups that a signature reads. */
+    public static boolean haveEqualKeys(Signature base, Signature target) {
+        return base.getGroupNames(Scope.CANDIDATE).equals(target.getGroupNames(Scope.CANDIDATE));
     }
 
     public static int getBitSetSize(int rowCount) {

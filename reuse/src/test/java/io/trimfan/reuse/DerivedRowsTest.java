@@ -10,6 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.testing.Mutations;
 import io.trimfan.reuse.ReuseLink.Exchange;
@@ -17,6 +24,7 @@ import io.trimfan.reuse.leaf.TrimmedRowCache;
 import io.trimfan.reuse.root.ReusePayload;
 import io.trimfan.reuse.root.RowDelta;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -60,6 +68,27 @@ class DerivedRowsTest {
         assertThat(exchange.report().storedAllRows()).isFalse();
         assertThat(root.sendRows(createRange(0, 1), SIGNATURE, new BitSet()).missingRows().stream())
                 .containsExactly(0);
+    }
+
+    @Test
+    void baseRowOfOtherGroupsMustHaveTheFullKey() {
+        Feature views = Feature.of("views", Scope.CANDIDATE, ValueType.INT64).withGroup("views");
+        Signature signature = Signature.of(List.of(COUNT, views));
+        GroupLayout layout =
+                GroupLayout.of(Signature.of(List.of(views)).getGroups().getFirst());
+        long[] ids = {-1, 1};
+        Row[] rows = {SampleRows.createRow(-1, 1 + ReuseFormat.ENTITY_MULTIPLIER), SampleRows.createRow(1, 1)};
+        PackedGroup group = PackedGroup.of(layout, new RandomValues(1, 0).generateValues(List.of(views)));
+        Arrays.setAll(
+                rows,
+                index -> Row.of(
+                        rows[index].getRevision(),
+                        List.of(rows[index].copyGroups().getFirst(), group)));
+
+        Exchange exchange = root.sendDelta(createSnapshot(ids, rows), signature);
+
+        assertThat(exchange.sent().delta().rows().stream()).containsExactly(0, 1);
+        assertThat(exchange.missingRows().stream()).containsExactly(0);
     }
 
     @Test

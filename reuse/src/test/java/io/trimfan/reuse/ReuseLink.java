@@ -95,8 +95,9 @@ final class ReuseLink {
     /** Like {@link #sendUnknownRows}, with a delta of the rows that the leaf can derive. */
     Exchange sendDelta(FeatureSnapshot snapshot, Signature signature) {
         BitSet rows = findUnknownRows(snapshot, signature);
+        ReusePayload payload = preparePayload(snapshot, signature);
         RowDelta delta = getMirror(signature)
-                .findDelta(preparePayload(snapshot, signature).getKeys(), rows);
+                .findDelta(payload.getKeys(), rows, base -> encoder.findBaseKeys(payload, base, KeySource.REVISIONS));
         if (delta != null) {
             rows.andNot(delta.rows());
         }

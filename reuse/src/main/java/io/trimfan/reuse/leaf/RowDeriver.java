@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowDeriver {
     private static final int MAX_PLAN_COUNT = 4;
+    private static final int KEY_PAIR_SIZE = 2 * ReuseFormat.KEY_SIZE;
 
     private record SignaturePair(Signature base, Signature target) {}
 
-    private record Plan(RowLayout addedLayout, RowMerger merger) {}
+    private record Plan(RowLayout addedLayout, RowMerger merger, boolean hasKeys) {}
 
     private final TrimmedRowCache cache;
     private final LruCache<SignaturePair, Plan> plans;
@@ -45,7 +46,9 @@ final class RowDeriver {
         plans = new LruCache<>(MAX_PLAN_COUNT, pair -> {
             RowLayout added = layoutFactory.apply(ReuseFormat.findAddedFeatures(pair.base, pair.target));
             return new Plan(
-                    added, new RowMerger(layoutFactory.apply(pair.base), added, layoutFactory.apply(pair.target)));
+                    added,
+                    new RowMerger(layoutFactory.apply(pair.base), added, layoutFactory.apply(pair.target)),
+                    !ReuseFormat.haveEqualKeys(pair.base, pair.target));
         });
     }
 
@@ -73,14 +76,27 @@ final class RowDeriver {
         }
         Plan plan = plans.getValue(new SignaturePair(base.signature(), section.signature()));
         int end = delta.arrayOffset() + delta.limit();
-        converter.reset(delta.array(), end - delta.remaining() + bitSetSize, end);
+        int keyOffset = delta.position() + bitSetSize;
+        int keySize = plan.hasKeys ? rows.cardinality() * KEY_PAIR_SIZE : 0;
+        if (keySize > delta.limit() - keyOffset) {
+            throw invalidArgument("reuse payload ends inside the keys of its delta");
+        }
+        ByteBuffer keyPairs = plan.hasKeys ? delta.slice(keyOffset, keySize).order(delta.order()) : null;
+        converter.reset(delta.array(), delta.arrayOffset() + keyOffset + keySize, end);
         hashes = Longs.ensureCapacity(hashes, frame.getRowCount(), 0);
         addresses = Longs.ensureCapacity(addresses, frame.getRowCount(), 0);
         lines = Longs.ensureCapacity(lines, frame.getRowCount(), 0);
-        frame.copyHashes(rows, hashes);
+        if (keyPairs == null) {
+            frame.copyHashes(rows, hashes);
+        } else {
+            for (int offset = 0; offset < keySize; offset += KEY_PAIR_SIZE) {
+                hashes[offset / KEY_PAIR_SIZE] =
+                        ReuseFormat.hashKey(keyPairs.getLong(offset), keyPairs.getLong(offset + Long.BYTES));
+            }
+        }
         cache.readRows(ring -> {
             findBaseRows(ring.getIndex(), base.tag(), rows.cardinality());
-            mergeRows(plan, rows, section.tag());
+            mergeRows(plan, rows, keyPairs, section.tag());
         });
         if (converter.getInputOffset() != end) {
             throw invalidArgument("reuse payload has %d bytes after its delta", end - converter.getInputOffset());
@@ -108,7 +124,7 @@ final class RowDeriver {
     }
 
     /** Clears those of {@code rows} that have no base row, and overwrites {@code addresses} with the offsets of the others. */
-    private void mergeRows(Plan plan, BitSet rows, int tag) {
+    private void mergeRows(Plan plan, BitSet rows, @Nullable ByteBuffer keyPairs, int tag) {
         int end = 0;
         int derivedCount = 0;
         for (int row = rows.nextSetBit(0), index = 0; row >= 0; row = rows.nextSetBit(row + 1), index++) {
@@ -120,11 +136,25 @@ final class RowDeriver {
             int baseSize = RowMemory.getSize(addresses[index]);
             baseRow = Bytes.ensureCapacity(baseRow, (long) baseSize + Long.BYTES);
             MemorySegment.copy(NativeMemory.ALL, JAVA_BYTE, addresses[index], baseRow, 0, baseSize);
+            if (keyPairs != null && !tryReplaceKey(keyPairs, index * KEY_PAIR_SIZE)) {
+                rows.clear(row);
+                continue;
+            }
             output = Bytes.ensureCapacity(output, (long) end + plan.merger.getOutputCapacity(baseSize, addedSize));
             addresses[derivedCount++] = end;
             end += plan.merger.mergeRows(baseRow, converter.output, tag, output, end);
         }
         derivedRows = NativeMemory.ensureCapacity(derivedRows, (long) end + RowMemory.PADDING_SIZE);
         MemorySegment.copy(output, 0, derivedRows, JAVA_BYTE, 0, end);
+    }
+
+    /** The frame's digest covers only the new key, so this returns false unless {@code baseRow} has exactly the old one. */
+    private boolean tryReplaceKey(ByteBuffer keyPairs, int offset) {
+        if (Bytes.getLong(baseRow, 0) != keyPairs.getLong(offset)
+                || Bytes.getLong(baseRow, Long.BYTES) != keyPairs.getLong(offset + Long.BYTES)) {
+            return false;
+        }
+        keyPairs.get(offset + ReuseFormat.KEY_SIZE, baseRow, 0, ReuseFormat.KEY_SIZE);
+        return true;
     }
 }

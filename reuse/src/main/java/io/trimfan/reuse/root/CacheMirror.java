@@ -6,6 +6,7 @@ import io.trimfan.reuse.CacheReport;
 import io.trimfan.reuse.ReuseFormat;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,16 +58,21 @@ public final class CacheMirror {
     }
 
     /** Returns those of {@code unknownRows} that the leaf can derive from another signature's rows, or null if there are none. */
-    public @Nullable RowDelta findDelta(RowKeys keys, BitSet unknownRows) {
+    public @Nullable RowDelta findDelta(
+            RowKeys keys, BitSet unknownRows, Function<Signature, RowKeys> keysBySignature) {
         Base current = base;
-        if (current == null || current.mirror.retired) {
+        if (current == null || current.mirror.retired || unknownRows.isEmpty()) {
             return null;
         }
+        Signature baseSignature = current.mirror.signature;
+        RowKeys baseKeys =
+                ReuseFormat.haveEqualKeys(baseSignature, signature) ? null : keysBySignature.apply(baseSignature);
         BitSet rows = (BitSet) unknownRows.clone();
-        rows.andNot(current.mirror.findUnknownRows(keys));
+        rows.andNot(keys.getUncacheableRows());
+        rows.andNot(current.mirror.findUnknownRows(baseKeys == null ? keys : baseKeys));
         return rows.isEmpty()
                 ? null
-                : new RowDelta(current.mirror, current.mirror.position, current.addedFeatures, rows);
+                : new RowDelta(current.mirror, current.mirror.position, baseKeys, current.addedFeatures, rows);
     }
 
     /** Returns how many unknown rows per frame the leaf has lately turned out to hold, as it does after a root's restart. */

@@ -13,25 +13,27 @@ import java.util.BitSet;
 /** Writes the {@linkplain ReuseFormat delta} of a reuse payload, for one projection and one set of added features. */
 public final class DeltaWriter {
     private final Projection projection;
+    private final RowKeys keys;
     private final RowTrimmer trimmer;
     private final TrimmedRows rows;
     private final double meanRowSize;
 
-    DeltaWriter(Projection projection, RowSample sample, RowTrimmer trimmer, TrimmedRows rows) {
-        this.projection = projection;
+    DeltaWriter(ReusePayload payload, RowTrimmer trimmer, TrimmedRows rows) {
+        projection = payload.getProjection();
+        keys = payload.getKeys();
         this.trimmer = trimmer;
         this.rows = rows;
         rows.reset(projection.getRowCount());
-        meanRowSize = sample.estimateTotal(this::trimRow) / projection.getRowCount();
+        meanRowSize = payload.getSample().estimateTotal(this::trimRow) / projection.getRowCount();
     }
 
     /** Estimates {@link #getSize} without the rows' values. */
     public long estimateSize(RowDelta delta) {
-        return getEmptySize() + Math.round(meanRowSize * delta.rows().cardinality());
+        return getPrefixSize(delta) + Math.round(meanRowSize * delta.rows().cardinality());
     }
 
     public long getSize(RowDelta delta) {
-        long size = getEmptySize();
+        long size = getPrefixSize(delta);
         BitSet deltaRows = delta.rows();
         for (int row = deltaRows.nextSetBit(0); row >= 0; row = deltaRows.nextSetBit(row + 1)) {
             size += trimRow(row);
@@ -49,6 +51,15 @@ public final class DeltaWriter {
                 .putLong(baseId.low())
                 .putLong(delta.basePosition())
                 .put(Arrays.copyOf(deltaRows.toByteArray(), ReuseFormat.getBitSetSize(projection.getRowCount())));
+        RowKeys baseKeys = delta.baseKeys();
+        if (baseKeys != null) {
+            byte[] keyPair = new byte[2 * ReuseFormat.KEY_SIZE];
+            for (int row = deltaRows.nextSetBit(0); row >= 0; row = deltaRows.nextSetBit(row + 1)) {
+                baseKeys.writeKey(row, keyPair, 0);
+                keys.writeKey(row, keyPair, ReuseFormat.KEY_SIZE);
+                buffer.put(keyPair);
+            }
+        }
         for (int row = deltaRows.nextSetBit(0); row >= 0; row = deltaRows.nextSetBit(row + 1)) {
             int size = trimRow(row);
             buffer.put(rows.bytes, rows.offsets[row], size);
@@ -59,8 +70,11 @@ public final class DeltaWriter {
         return projection.equals(otherProjection) && trimmer.equals(otherTrimmer);
     }
 
-    private int getEmptySize() {
-        return ReuseFormat.DELTA_HEADER_SIZE + ReuseFormat.getBitSetSize(projection.getRowCount());
+    private int getPrefixSize(RowDelta delta) {
+        int keyCount = delta.baseKeys() == null ? 0 : 2 * delta.rows().cardinality();
+        return keyCount * ReuseFormat.KEY_SIZE
+                + ReuseFormat.DELTA_HEADER_SIZE
+                + ReuseFormat.getBitSetSize(projection.getRowCount());
     }
 
     /** Trims a row unless that has been done, and returns its size. */

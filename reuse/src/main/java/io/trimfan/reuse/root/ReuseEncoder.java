@@ -25,6 +25,7 @@ public final class ReuseEncoder {
     private final TrimmedRows deltaRows = new TrimmedRows();
     private @Nullable DeltaWriter latestDelta;
     private @Nullable KeyedRows latestKeys;
+    private @Nullable KeyedRows latestBaseKeys;
     private @Nullable ReusePayload latestPayload;
 
     /** Like {@link #preparePayload(Projection, KeySource)}, with {@link KeySource#REVISIONS}. */
@@ -51,12 +52,25 @@ public final class ReuseEncoder {
         return latestPayload;
     }
 
+    /** Returns the keys that the rows of {@code payload} have for the signature {@code base}. */
+    public RowKeys findBaseKeys(ReusePayload payload, Signature base, KeySource keySource) {
+        Projection projection = payload.getProjection();
+        long[] candidateKeys = keySource.getKeys(projection.getSnapshot().candidates(), base);
+        if (latestBaseKeys == null
+                || !Arrays.equals(latestBaseKeys.candidateKeys, candidateKeys)
+                || !latestBaseKeys.projection.hasSameRows(projection)) {
+            // A row with cold-start values for the base was never cached, so its key finds nothing.
+            latestBaseKeys = createKeyedRows(projection, candidateKeys, new BitSet(0), payload.getSample());
+        }
+        return latestBaseKeys.keys;
+    }
+
     /** Returns the writer of the deltas of {@code payload} with {@code addedFeatures}, which is valid until a call with other arguments. */
     public DeltaWriter prepareDelta(ReusePayload payload, Signature addedFeatures) {
         Projection projection = payload.getProjection();
         RowTrimmer trimmer = trimmers.getValue(addedFeatures);
         if (latestDelta == null || !latestDelta.matchesInput(projection, trimmer)) {
-            latestDelta = new DeltaWriter(projection, payload.getSample(), trimmer, deltaRows);
+            latestDelta = new DeltaWriter(payload, trimmer, deltaRows);
         }
         return latestDelta;
     }
@@ -64,6 +78,7 @@ public final class ReuseEncoder {
     /** Drops the references to the latest snapshot, and the scratch memory if an unusual request left too much. */
     public void releaseSnapshot() {
         latestKeys = null;
+        latestBaseKeys = null;
         latestPayload = null;
         latestDelta = null;
         trimmedRows.releaseExcess();
@@ -78,21 +93,20 @@ public final class ReuseEncoder {
                 || !Arrays.equals(latestKeys.candidateKeys, candidateKeys)
                 || !latestKeys.projection.hasSameRows(projection)
                 || !latestKeys.coldStartCandidates.equals(coldStart)) {
-            long[] firstWords = new long[projection.getRowCount()];
-            long[] secondWords = new long[firstWords.length];
-            for (int row = 0; row < firstWords.length; row++) {
-                int candidate = projection.getCandidateIndex(row);
-                firstWords[row] = candidateKeys[2 * candidate];
-                secondWords[row] =
-                        coldStart.get(candidate) ? ReuseFormat.NO_REVISION : candidateKeys[2 * candidate + 1];
-            }
-            latestKeys = new KeyedRows(
-                    projection,
-                    candidateKeys,
-                    coldStart,
-                    new RowKeys(firstWords, secondWords, digest),
-                    new RowSample(projection));
+            latestKeys = createKeyedRows(projection, candidateKeys, coldStart, new RowSample(projection));
         }
         return latestKeys;
+    }
+
+    private KeyedRows createKeyedRows(Projection projection, long[] candidateKeys, BitSet coldStart, RowSample sample) {
+        long[] firstWords = new long[projection.getRowCount()];
+        long[] secondWords = new long[firstWords.length];
+        for (int row = 0; row < firstWords.length; row++) {
+            int candidate = projection.getCandidateIndex(row);
+            firstWords[row] = candidateKeys[2 * candidate];
+            secondWords[row] = coldStart.get(candidate) ? ReuseFormat.NO_REVISION : candidateKeys[2 * candidate + 1];
+        }
+        return new KeyedRows(
+                projection, candidateKeys, coldStart, new RowKeys(firstWords, secondWords, digest), sample);
     }
 }

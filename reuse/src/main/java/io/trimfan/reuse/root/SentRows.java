@@ -30,7 +30,9 @@ public record SentRows(
     public void applyAnswer(CacheReport report, BitSet missingRows) {
         mirror.applyAnswer(this, report, missingRows);
         if (delta != null) {
-            delta.base().applyBaseAnswer(delta.basePosition(), report.baseReport(), hashes, missingRows);
+            long[] baseHashes =
+                    delta.baseKeys() == null ? hashes : delta.baseKeys().getHashes();
+            delta.base().applyBaseAnswer(delta.basePosition(), report.baseReport(), baseHashes, missingRows);
         }
     }
 }

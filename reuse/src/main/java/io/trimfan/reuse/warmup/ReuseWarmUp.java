@@ -182,6 +182,7 @@ public final class ReuseWarmUp {
         RowDelta delta = new RowDelta(
                 new CacheMirrors(0, 0).getMirror("", "", baseSignature, 0),
                 ReuseFormat.NO_POSITION,
+                null,
                 ReuseFormat.findAddedFeatures(baseSignature, signature),
                 deltaRows);
         DeltaWriter writer = encoder.prepareDelta(payload, delta.addedFeatures());

@@ -3,6 +3,7 @@ package io.trimfan.root.engine;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
+import io.trimfan.reuse.root.CacheMirror;
 import io.trimfan.reuse.root.DeltaWriter;
 import io.trimfan.reuse.root.KeySource;
 import io.trimfan.reuse.root.ReusePayload;
@@ -98,6 +99,12 @@ final class PayloadFactory {
             }
         });
         return latestPayload;
+    }
+
+    @Nullable
+    RowDelta findDelta(CacheMirror mirror, ReusePayload rows, BitSet unknownRows) {
+        return mirror.findDelta(
+                rows.getKeys(), unknownRows, base -> worker.reuseEncoder().findBaseKeys(rows, base, keySource));
     }
 
     DeltaWriter prepareDelta(ReusePayload rows, RowDelta delta) {

@@ -205,7 +205,7 @@ final class TransferPolicy {
         }
         CacheMirror mirror = mirrors.getMirror(partition, connection.getLeafId(), signature, nowNanos);
         BitSet unknownRows = mirror.findUnknownRows(rows.getKeys());
-        RowDelta delta = connection.acceptsDeltas() ? mirror.findDelta(rows.getKeys(), unknownRows) : null;
+        RowDelta delta = connection.acceptsDeltas() ? payloads.findDelta(mirror, rows, unknownRows) : null;
         if (delta != null) {
             unknownRows.andNot(delta.rows());
         }

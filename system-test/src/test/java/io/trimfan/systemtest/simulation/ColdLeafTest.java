@@ -46,6 +46,15 @@ class ColdLeafTest {
         assertEverySecondIsCompleteWithin(1.1, 3);
     }
 
+    /** Such rows have other keys. The roots also fetch every row again, since their cached ones lack the group. */
+    @Test
+    void simultaneousRolloutsOfANewGroupLoseNoRequest() {
+        cluster.store.backfillGroup(cluster.registry.addGroup());
+        forEachModel(this::startCanary);
+
+        assertEverySecondIsCompleteWithin(1.3, 3);
+    }
+
     @Test
     void restartOfOneReplicaOfEveryPartitionLosesNoRequest() {
         for (int index = 0; index < OpenLoopClient.PARTITION_COUNT; index++) {
