@@ -44,3 +44,30 @@ its partition's calls at once, at ten times the usual size. A leaf's share now r
 so a partition whose other replicas are busy still uses it. Each request draws before its fetch whether it avoids such leaves. With a draw
 after the fetch, every request would fetch the values that one cold leaf lacks: on separate machines that raised the rows read per candidate from
 0.07 to 0.19, and the fetch's p99 to 69 ms. The gain of slow start was not measured.
+
+### A share from the size of the frames
+
+The fixed 5 s were too long for a leaf that [derives its rows](derived-rows.md), and too short for many restarted leaves, whose frames are then still
+three times the usual size. The share is now a limit divided by the leaf's excess bytes over the partition's warmest replica. The limit is the same for all
+cold leaves, and falls as their number grows.
+
+`ColdLeafTest` restarts one replica of each of 10 partitions behind a link that is 60% full, at 300 requests per second. Each row is one seed.
+
+| Step | Bytes in the worst second, over normal | Lost requests |
+| --- | ---: | ---: |
+| Mean excess of 0.2 | 1.54 | 213 |
+| ... and a cold leaf's latency counts as at least the mean of the warm ones, requests draw from the golden-ratio sequence, and the size estimate falls gradually | 1.40 | 3 |
+| **... and a mean excess of 0.1, after a longer warm-up** | **1.16** | **0** |
+
+- **Spilling to the cold leaf fed itself.** A backlog on the link made the warm replicas look slow, while the idle cold ones still looked quick.
+- **The excess was twice the calculated one,** probably because a request that does not avoid the cold leaf prefers it for having nothing in flight.
+- **Replicas that started together drifted apart.** The one with a head start got more calls, and stayed ahead. With only 3 s of warm-up the surviving
+  replicas were still cold, and the test lost 240 requests. Slow start now ends for good once a leaf is within a tenth of the warmest.
+- **A canary with plain frames looked cold for ever.** A frame that is plain by policy now counts as warm.
+
+## A leaf's queue is not the link's backlog
+
+`LinkBacklog` counted every unanswered byte, so a few busy leaves could make a root refuse requests. A reply now reports how long its frame waited for the
+leaf's thread, and the root leaves that fraction of the connection's bytes out. A leaf cannot see when a frame reached its socket. It reports the
+lesser of the frame's delay and the time since the thread was last idle for 1 ms, so a leaf that loses its core between two frames reports too little.
+Comparing a connection with the partition's other replica would have needed no protocol change, but fails when both are busy. The gain was not measured.
