@@ -42,7 +42,7 @@ public final class RowAssembler implements AutoCloseable {
         ReuseDecoder.Result result = decoder.decodePayload(signature, payload, rowCount, scorer);
         if (result instanceof ReuseDecoder.Scored scored) {
             reusedRows.increment(scored.reusedRowCount());
-        } else {
+        } else if (rowCount > 0) {
             incompleteFrames.increment();
         }
         return result;

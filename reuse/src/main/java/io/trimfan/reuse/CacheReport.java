@@ -21,6 +21,9 @@ public record CacheReport(
         int duplicateRowCount,
         boolean storedAllRows,
         @Nullable CacheReport baseReport) {
+    /** A root that is further behind catches up over several answers. */
+    public static final int MAX_CHANGE_COUNT = 4_096;
+
     public CacheReport(long firstPosition, long[] changes, int duplicateRowCount, boolean storedAllRows) {
         this(firstPosition, changes, duplicateRowCount, storedAllRows, null);
     }

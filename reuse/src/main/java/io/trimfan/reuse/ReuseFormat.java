@@ -29,7 +29,9 @@ import java.util.List;
  * each such row: the packed groups of the {@linkplain #findAddedFeatures added features}, without sizes
  * </pre>
  *
- * A hash only locates a row. The digest proves that the leaf has found the right ones.
+ * Since protocol version 4, a payload of no rows is only the header, and asks for a {@link CacheReport}.
+ *
+ * <p>A hash only locates a row. The digest proves that the leaf has found the right ones.
  */
 public final class ReuseFormat {
     public static final int POSITION_OFFSET = RowDigest.SIZE;

@@ -40,6 +40,9 @@ public final class RootServer implements AutoCloseable {
     /** Rows that are fetched before the change feed's first proof must be fetched again, so a root waits this long. */
     private static final Duration FEED_TIMEOUT = Duration.ofSeconds(3);
 
+    /** Bounds how long a slow or paused leaf delays the start. */
+    private static final Duration JOURNAL_TIMEOUT = Duration.ofSeconds(5);
+
     private final NodeOptions node;
     private final CongestionControl congestionControl;
     private final PrometheusMeterRegistry meterRegistry = Metrics.createRegistry();
@@ -111,6 +114,8 @@ public final class RootServer implements AutoCloseable {
                 || (engine.getRowCache().getProvenFraction() < 1 && System.nanoTime() - feedDeadlineNanos < 0)) {
             Thread.sleep(Duration.ofMillis(10));
         }
+        logger.info("Reading what the leaves have cached");
+        engine.readLeafJournals(JOURNAL_TIMEOUT).join();
         // Promotes the long-lived objects now, instead of in a long first pause under traffic.
         System.gc();
         ApiServer server = ApiServer.start(

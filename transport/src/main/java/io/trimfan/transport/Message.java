@@ -29,6 +29,9 @@ public sealed interface Message {
     /** The first protocol version in which a reuse payload may have a delta, and a reply has the time in the leaf's queue. */
     int DELTA_PROTOCOL_VERSION = 4;
 
+    /** The first protocol version in which a reuse payload without rows asks for a cache report. */
+    int EMPTY_FRAME_PROTOCOL_VERSION = 4;
+
     /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
     int ANY_VERSION = 0;
 

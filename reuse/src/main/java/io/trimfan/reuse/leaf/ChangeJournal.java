@@ -11,9 +11,6 @@ import java.lang.foreign.MemorySegment;
  * state per root. A root that has read nothing starts in the past, and so learns the rows of a warm leaf. Not thread-safe.
  */
 final class ChangeJournal {
-    /** A root that is further behind catches up over several answers. */
-    private static final int MAX_REPORT_LENGTH = 4_096;
-
     private final long firstPosition;
     private MemorySegment changes;
     private long endPosition;
@@ -47,7 +44,7 @@ final class ChangeJournal {
     CacheReport createReport(long position, int duplicateRowCount, boolean storedAllRows) {
         boolean available = position >= Math.max(firstPosition, endPosition - getCapacity()) && position <= endPosition;
         long start = position == ReuseFormat.NO_POSITION ? findHistoryStart() : available ? position : endPosition;
-        long[] reported = new long[(int) Math.min(endPosition - start, MAX_REPORT_LENGTH)];
+        long[] reported = new long[(int) Math.min(endPosition - start, CacheReport.MAX_CHANGE_COUNT)];
         for (int index = 0; index < reported.length; index++) {
             reported[index] = changes.getAtIndex(JAVA_LONG, (start + index) % getCapacity());
         }

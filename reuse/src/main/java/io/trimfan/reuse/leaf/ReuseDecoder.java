@@ -1,11 +1,13 @@
 package io.trimfan.reuse.leaf;
 
 import io.trimfan.core.LruCache;
+import io.trimfan.core.NativeMemory;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.TiledBatch;
 import io.trimfan.reuse.CacheReport;
+import io.trimfan.reuse.ReuseFormat;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,6 +59,10 @@ public final class ReuseDecoder {
             Signature signature, MemorySegment payload, int rowCount, Function<TiledBatch, float[]> scorer) {
         CachedRowBatch batch = batches.getValue(signature);
         TrimmedRowCache.Section section = cache.openSection(signature);
+        if (rowCount == 0 && payload.byteSize() == ReuseFormat.HEADER_SIZE) {
+            long position = payload.get(NativeMemory.LONG, ReuseFormat.POSITION_OFFSET);
+            return new MissingRows(new BitSet(0), cache.reportChanges(section, position));
+        }
         try {
             frame.parsePayload(payload, rowCount, batch.getLayout(), section.tag());
             CacheReport baseReport = frame.hasDelta() ? deriver.deriveRows(frame, section) : null;

@@ -92,6 +92,16 @@ public final class CacheMirror {
                 this, keys.getHashes(), keys.getUncacheableRows(), inlineRows, inlineRows, position, true, null);
     }
 
+    /** Like {@link #recordFrame}, for a frame without rows, which only reads the journal. */
+    public SentRows recordEmptyFrame() {
+        BitSet noRows = new BitSet(0);
+        return new SentRows(this, new long[0], noRows, noRows, noRows, position, false, null);
+    }
+
+    public long getChangeCount() {
+        return changeCount;
+    }
+
     synchronized void applyAnswer(SentRows sent, CacheReport report, BitSet missingRows) {
         if (sent.position() >= 0 && sent.position() != report.firstPosition()) {
             // The leaf has restarted, or has evicted rows that it can no longer name.

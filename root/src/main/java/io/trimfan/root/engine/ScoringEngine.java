@@ -28,6 +28,7 @@ import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.ScoringService;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -105,6 +106,23 @@ public final class ScoringEngine implements ScoringService {
 
     public RowCache getRowCache() {
         return context.rowCache();
+    }
+
+    /** Learns what the connected leaves have cached. After {@code timeout}, the answers to requests bring the rest. */
+    public CompletableFuture<Void> readLeafJournals(Duration timeout) {
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (String partition : context.view().getTopology().partitions()) {
+            Worker worker = workers.get(reads.size() % workers.size());
+            long deadlineNanos = worker.scheduler().getNanoTime() + timeout.toNanos();
+            JournalReader reader = new JournalReader(context.transfers(), worker.scheduler(), partition, deadlineNanos);
+            reads.add(CompletableFuture.completedFuture(reader)
+                    .thenComposeAsync(
+                            _ -> reader.readJournals(worker.connections()
+                                    .getReplicaSet(partition)
+                                    .listServingConnections()),
+                            worker.scheduler()));
+        }
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
     }
 
     public void updateClusterState(ClusterState state) {

@@ -132,6 +132,16 @@ final class TransferPolicy {
         return true;
     }
 
+    boolean allowsReuse(LeafConnection connection) {
+        return settings.trimming()
+                && settings.rowReuse().isEnabled(connection.isLocal())
+                && connection.acceptsReusePayloads();
+    }
+
+    CacheMirror getMirror(String partition, LeafConnection connection, Signature signature, long nowNanos) {
+        return mirrors.getMirror(partition, connection.getLeafId(), signature, nowNanos);
+    }
+
     Transfer selectUntrimmed(Signature signature) {
         return new PlainTransfer(signature, view.getUnionSignature());
     }
@@ -183,9 +193,7 @@ final class TransferPolicy {
             ByteBudget.Account account,
             PayloadFactory payloads,
             long nowNanos) {
-        if (!settings.trimming()
-                || !settings.rowReuse().isEnabled(connection.isLocal())
-                || !connection.acceptsReusePayloads()) {
+        if (!allowsReuse(connection)) {
             return null;
         }
         ReusePayload rows = payloads.findReusePayload(signature);
@@ -203,7 +211,7 @@ final class TransferPolicy {
         if (requestCount.get() <= START_REQUEST_COUNT) {
             connection.getByteBudget().addInitialCredit(requiredBytes);
         }
-        CacheMirror mirror = mirrors.getMirror(partition, connection.getLeafId(), signature, nowNanos);
+        CacheMirror mirror = getMirror(partition, connection, signature, nowNanos);
         BitSet unknownRows = mirror.findUnknownRows(rows.getKeys());
         RowDelta delta = connection.acceptsDeltas() ? payloads.findDelta(mirror, rows, unknownRows) : null;
         if (delta != null) {

@@ -129,7 +129,8 @@ public final class LeafConnection implements LinkListener {
             ScoreRequest request, Signature payloadSignature, @Nullable SentRows sentRows, AttemptListener listener) {
         int frameLength = requireNonNull(link).send(request);
         detector.recordRequest(request.sentNanos());
-        if (!isLocal()) {
+        // The latency of a frame without rows is not comparable with that of the others.
+        if (!isLocal() && request.rowCount() > 0) {
             unansweredBytes.recordSend(frameLength, request.sentNanos());
         }
         pendingRequests.addEntry(new PendingRequests.Entry(request, frameLength, payloadSignature, sentRows), listener);
@@ -146,6 +147,10 @@ public final class LeafConnection implements LinkListener {
 
     public boolean acceptsReusePayloads() {
         return handshake.getProtocolVersion() >= Message.ROW_REUSE_PROTOCOL_VERSION;
+    }
+
+    public boolean acceptsEmptyFrames() {
+        return handshake.getProtocolVersion() >= Message.EMPTY_FRAME_PROTOCOL_VERSION;
     }
 
     public boolean acceptsDeltas() {
@@ -342,7 +347,7 @@ public final class LeafConnection implements LinkListener {
     private void handleAnswer(Message.Answer answer, long nowNanos) {
         PendingRequests.Entry request = pendingRequests.getOldest(answer.requestId());
         detector.recordAnswer(request.sentNanos, nowNanos);
-        if (!isLocal()) {
+        if (!isLocal() && request.rowCount > 0) {
             unansweredBytes.recordAnswer(
                     request.frameLength,
                     request.sentNanos,

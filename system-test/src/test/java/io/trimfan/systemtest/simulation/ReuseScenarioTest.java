@@ -6,16 +6,20 @@ import static io.trimfan.systemtest.simulation.ReuseFixture.SMALL_ROOT_CACHE_BYT
 import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
+import io.trimfan.reuse.CacheReport;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -189,6 +193,45 @@ class ReuseScenarioTest {
     }
 
     @Test
+    void rootReadsSeveralJournalPagesBeforeItsFirstRequest() {
+        fixture = new ReuseFixture(1, CacheReport.MAX_CHANGE_COUNT + 500, 16 << 20, 16 << 20);
+        cluster = fixture.cluster;
+        fixture.deployVersions(_ -> true);
+        cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
+        while (cluster.leaves.keySet().stream()
+                .anyMatch(leafId -> fixture.insertedHashesByLeaf.get(leafId).size() < fixture.candidateIds.size())) {
+            Lists.partition(fixture.candidateIds, 2400)
+                    .forEach(ids ->
+                            assertThat(scoreCandidates(Longs.toArray(ids))).matches(CheckedRequest::isComplete));
+        }
+        for (int index = 0; index < cluster.roots.size(); index++) {
+            assertThat(restartAndReadJournals(index, fixture.insertedHashesByLeaf::clear, 200))
+                    .isCompleted();
+            assertThat(fixture.insertedHashesByLeaf.size())
+                    .isEqualTo(cluster.leaves.size() * fixture.candidateIds.size());
+        }
+        double reusedRowCount = fixture.sumLeafCounters("trimfan.leaf.reused.rows");
+        double missingCount = fixture.countMissingRowAnswers();
+
+        assertThat(measureByteRatio(50)).isLessThan(0.15);
+        assertThat(fixture.sumLeafCounters("trimfan.leaf.reused.rows")).isGreaterThan(reusedRowCount);
+        assertThat(fixture.countMissingRowAnswers()).isEqualTo(missingCount);
+    }
+
+    @Test
+    void readOfJournalsEndsAtItsTimeoutIfALeafIsSilent() {
+        startWarmCluster(LARGE_CACHE_BYTES, LARGE_CACHE_BYTES);
+        SimulatedProcess leaf =
+                cluster.getLeafProcess(cluster.leaves.keySet().iterator().next());
+
+        CompletableFuture<Void> read = restartAndReadJournals(0, () -> leaf.pauseMillis(5000), 900);
+
+        assertThat(read).isNotDone();
+        cluster.events.advanceMillis(200);
+        assertThat(read).isCompleted();
+    }
+
+    @Test
     void rowThatChangesBeforeItsValuesLoadRestartsRequest() {
         startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
         updateAllCandidates();
@@ -270,6 +313,15 @@ class ReuseScenarioTest {
         cluster.events.advanceMillis(all.timeout().toMillis());
         assertThat(result.resultNow()).matches(CheckedRequest::isComplete);
         return result.resultNow();
+    }
+
+    private CompletableFuture<Void> restartAndReadJournals(int rootIndex, Runnable beforeRead, long elapsedMillis) {
+        fixture.restartRoot(rootIndex);
+        cluster.events.advanceMillis(500);
+        beforeRead.run();
+        CompletableFuture<Void> read = cluster.roots.get(rootIndex).engine().readLeafJournals(Duration.ofSeconds(1));
+        cluster.events.advanceMillis(elapsedMillis);
+        return read;
     }
 
     private void restartPartition() {
