@@ -52,14 +52,16 @@ public final class StoreMeasurement {
         List<FeatureStore> clients = Stream.generate(() -> FeatureStore.open(arguments[0]))
                 .limit(CLIENT_COUNT)
                 .toList();
-        loadRows(clients.getFirst(), writeFactory);
+        // A client's fetches wait for its own writes, so the bulk writer is not one of the readers.
+        FeatureStore loader = FeatureStore.open(arguments[0]);
+        loadRows(loader, writeFactory);
         for (String phase :
                 System.getProperty("phases", "warm-up,steady,backfill").split(",", -1)) {
             int seconds = PHASE_SECONDS;
             CompletableFuture<Void> backfill = CompletableFuture.runAsync(
                     () -> {
                         if (phase.equals("backfill")) {
-                            System.out.println("backfill batches: " + backfillGroup(clients.getLast(), servers));
+                            System.out.println("backfill batches: " + backfillGroup(loader, servers));
                         }
                     },
                     task -> new Thread(task).start());
@@ -87,6 +89,7 @@ public final class StoreMeasurement {
             backfill.join();
         }
         clients.forEach(FeatureStore::close);
+        loader.close();
     }
 
     private static String backfillGroup(FeatureStore store, List<ProcessHandle> servers) {

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.function.CheckedRunnable;
 
 /** Decides when a replica takes a snapshot, which bounds its log and the time that a restart takes. */
 final class SnapshotScheduler {
@@ -48,18 +49,19 @@ final class SnapshotScheduler {
                 : entryCount >= MAX_ENTRY_COUNT || (entryCount >= MIN_ENTRY_COUNT && (excessBytes >= 0 || isOld));
         if (isDue) {
             executor.execute(() -> {
-                if (prepareSnapshot()) {
+                lastStartNanos = System.nanoTime();
+                if (runUnlessClosed(stateMachine::prepareSnapshot)) {
                     ratis.takeSnapshot(TIMEOUT);
+                    var _ = runUnlessClosed(stateMachine::deleteObsoleteSnapshots);
                 }
             });
         }
     }
 
-    private synchronized boolean prepareSnapshot() {
-        lastStartNanos = System.nanoTime();
+    private synchronized boolean runUnlessClosed(CheckedRunnable<IOException> step) {
         try {
             if (!closed) {
-                stateMachine.prepareSnapshot();
+                step.run();
             }
             return !closed;
         } catch (IOException e) {

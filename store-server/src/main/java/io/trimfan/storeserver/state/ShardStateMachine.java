@@ -163,9 +163,15 @@ public final class ShardStateMachine extends BaseStateMachine {
         if (entry == null || entry.getIndex() <= previousIndex || lifeCycleState != LifeCycle.State.RUNNING) {
             return RaftLog.INVALID_LOG_INDEX;
         }
-        SnapshotFiles.publishCheckpoint(getCheckpointDirectory(), entry, getSnapshotDirectory());
+        SnapshotFiles.publishCheckpoint(
+                getCheckpointDirectory(), entry, getSnapshotDirectory(), getObsoleteDirectory());
         latestSnapshot = SnapshotFiles.findLatest(getSnapshotDirectory());
         return previousIndex;
+    }
+
+    /** Takes 100 ms or more, so {@link #takeSnapshot} leaves it to a thread that applies no entries. */
+    public void deleteObsoleteSnapshots() throws IOException {
+        FileUtils.deleteFully(getObsoleteDirectory());
     }
 
     /** Ratis has received a snapshot, and is about to publish it and delete the log. It does not call fsync itself. */
@@ -210,6 +216,10 @@ public final class ShardStateMachine extends BaseStateMachine {
 
     private Path getSnapshotDirectory() {
         return requireNonNull(storage).getStorageDir().getStateMachineDir().toPath();
+    }
+
+    private Path getObsoleteDirectory() {
+        return rowsDirectory.resolve("obsolete");
     }
 
     private Path getCheckpointDirectory() {

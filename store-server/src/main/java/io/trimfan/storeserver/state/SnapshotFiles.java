@@ -12,7 +12,6 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Snapshots on disk. Each is a RocksDB checkpoint in a directory named {@code TERM_INDEX}. */
@@ -37,13 +36,15 @@ public final class SnapshotFiles {
         return latest;
     }
 
-    /** Durably makes {@code checkpoint} the only snapshot in {@code parent}. */
-    static void publishCheckpoint(Path checkpoint, TermIndex lastEntry, Path parent) throws IOException {
+    /** Durably makes {@code checkpoint} the only snapshot in {@code parent}, and moves the others to {@code obsoleteDirectory}. */
+    static void publishCheckpoint(Path checkpoint, TermIndex lastEntry, Path parent, Path obsoleteDirectory)
+            throws IOException {
         List<Path> olderSnapshots = listFiles(parent);
         Files.move(checkpoint, parent.resolve(lastEntry.getTerm() + "_" + lastEntry.getIndex()));
         syncFile(parent);
+        Files.createDirectories(obsoleteDirectory);
         for (Path snapshot : olderSnapshots) {
-            FileUtils.deleteFully(snapshot);
+            Files.move(snapshot, obsoleteDirectory.resolve(snapshot.getFileName()));
         }
     }
 
