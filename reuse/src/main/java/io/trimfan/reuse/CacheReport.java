@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param changes the hash of each inserted row and the complement of the hash of each evicted row, in order, whichever root
  *     caused them
  * @param duplicateRowCount the number of inline rows that were cached already
- * @param storedAllRows whether every inline row that has a revision is cached now
+ * @param storedAllRows whether every inline row that can be cached now is
  * @param baseReport the changes to the rows of the delta's base signature. It is null if the payload has no delta, or the leaf
  *     does not have that signature.
  */

@@ -45,11 +45,11 @@ public final class ReuseFormat {
 
     public static final long HASH_MASK = (1L << (HASH_SIZE * Byte.SIZE)) - 1;
 
-    /** Two words, which are opaque to a leaf. Their names, entity ID and revision, are from {@code KeySource.REVISIONS}. */
+    /** Two words, which are opaque to a leaf. */
     public static final int KEY_SIZE = 2 * Long.BYTES;
 
-    /** The revision of a row that has cold-start values. It is always inline, and never cached. */
-    public static final long NO_REVISION = 0;
+    /** The second key word of a row with cold-start values or an unknown key. The row is always inline, and never cached. */
+    public static final long UNCACHEABLE = 0;
 
     /** The journal position of a root that has read nothing yet. The leaf answers from the start of its history. */
     public static final long NO_POSITION = -1;
@@ -60,13 +60,13 @@ public final class ReuseFormat {
     /** The limit on a payload's rows and on a signature's features, which a leaf numbers with 16 bits each. */
     public static final int MAX_INDEX_COUNT = 1 << Short.SIZE;
 
-    /** Keys whose {@code entityId * ENTITY_MULTIPLIER + revision} are equal have equal hashes. */
-    public static final long ENTITY_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+    /** Keys whose {@code firstWord * KEY_MULTIPLIER + secondWord} are equal have equal hashes. */
+    public static final long KEY_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     private ReuseFormat() {}
 
-    public static long hashKey(long entityId, long revision) {
-        long hash = entityId * ENTITY_MULTIPLIER + revision;
+    public static long hashKey(long firstWord, long secondWord) {
+        long hash = firstWord * KEY_MULTIPLIER + secondWord;
         hash = (hash ^ (hash >>> 32)) * 0xBF58_476D_1CE4_E5B9L;
         hash = (hash ^ (hash >>> 29)) * 0x94D0_49BB_1331_11EBL;
         return (hash ^ (hash >>> 32)) & HASH_MASK;

@@ -5,7 +5,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
-/** The first 128 bits of the SHA-256 of a payload's entity IDs and revisions, in row order. Not thread-safe. */
+/** The first 128 bits of the SHA-256 of a payload's keys, in row order. Not thread-safe. */
 public final class RowDigest {
     public static final int SIZE = 16;
 
@@ -27,9 +27,9 @@ public final class RowDigest {
         keys = Bytes.ensureCapacity(keys, (long) newRowCount * ReuseFormat.KEY_SIZE);
     }
 
-    public void setKey(int row, long entityId, long revision) {
-        Bytes.setLong(keys, row * ReuseFormat.KEY_SIZE, entityId);
-        Bytes.setLong(keys, row * ReuseFormat.KEY_SIZE + Long.BYTES, revision);
+    public void setKey(int row, long firstWord, long secondWord) {
+        Bytes.setLong(keys, row * ReuseFormat.KEY_SIZE, firstWord);
+        Bytes.setLong(keys, row * ReuseFormat.KEY_SIZE + Long.BYTES, secondWord);
     }
 
     public byte[] computeDigest() {

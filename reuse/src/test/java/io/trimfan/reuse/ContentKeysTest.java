@@ -56,7 +56,7 @@ class ContentKeysTest {
         long[] key = getKey(keys, 7, row, SIGNATURE);
 
         assertThat(getKey(keys, 7, row.withoutValues(), SIGNATURE)).isEqualTo(key);
-        assertThat(getKey(keys, 7, row.withoutValues(), BOTH_GROUPS)).endsWith(ReuseFormat.NO_REVISION);
+        assertThat(getKey(keys, 7, row.withoutValues(), BOTH_GROUPS)).endsWith(ReuseFormat.UNCACHEABLE);
     }
 
     @Test

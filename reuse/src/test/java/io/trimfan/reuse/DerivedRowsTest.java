@@ -59,7 +59,7 @@ class DerivedRowsTest {
 
     @Test
     void rowDerivedFromACollidingOneIsNeitherScoredNorCached() {
-        FeatureSnapshot colliding = createSnapshot(1 + ReuseFormat.ENTITY_MULTIPLIER, -1);
+        FeatureSnapshot colliding = createSnapshot(1 + ReuseFormat.KEY_MULTIPLIER, -1);
 
         Exchange exchange = root.sendDelta(colliding, SIGNATURE);
 
@@ -77,7 +77,7 @@ class DerivedRowsTest {
         GroupLayout layout =
                 GroupLayout.of(Signature.of(List.of(views)).getGroups().getFirst());
         long[] ids = {-1, 1};
-        Row[] rows = {SampleRows.createRow(-1, 1 + ReuseFormat.ENTITY_MULTIPLIER), SampleRows.createRow(1, 1)};
+        Row[] rows = {SampleRows.createRow(-1, 1 + ReuseFormat.KEY_MULTIPLIER), SampleRows.createRow(1, 1)};
         PackedGroup group = PackedGroup.of(layout, new RandomValues(1, 0).generateValues(List.of(views)));
         Arrays.setAll(
                 rows,

@@ -55,8 +55,8 @@ class TrimmedRowCacheTest {
     @Test
     void collisionOfHashesCostsAResendAndNeverGivesTheOtherRow() {
         FeatureSnapshot first = createSnapshot(1, 7);
-        FeatureSnapshot colliding = createSnapshot(1 + ReuseFormat.ENTITY_MULTIPLIER, 6);
-        assertThat(ReuseFormat.hashKey(7, 1)).isEqualTo(ReuseFormat.hashKey(6, 1 + ReuseFormat.ENTITY_MULTIPLIER));
+        FeatureSnapshot colliding = createSnapshot(1 + ReuseFormat.KEY_MULTIPLIER, 6);
+        assertThat(ReuseFormat.hashKey(7, 1)).isEqualTo(ReuseFormat.hashKey(6, 1 + ReuseFormat.KEY_MULTIPLIER));
         link.sendRows(first, SIGNATURE, selectAll(1));
 
         assertThat(findMissingRows(colliding, SIGNATURE)).containsExactly(0);

@@ -72,7 +72,7 @@ public final class StoreLoadSimulation implements Callable<Integer> {
         leafRetentionSeconds = solveScale(leafRowCount) / popularityScale / leafRequestsPerSecond;
         MeterRegistry meters = new SimpleMeterRegistry();
         RowCache cache =
-                new RowCache(RowSource.ofScopes(this::startFetch), (cacheMegabytes << 20) / 8 * 7, scheduler, meters);
+                new RowCache(RowSource.ofScopes(this::startFetch), (cacheMegabytes << 20) / 4 * 3, scheduler, meters);
         // The leaves are warm, and the root is cold.
         float[] writeSeconds = new float[postCount];
         for (int id = 0; id < postCount; id++) {

@@ -16,7 +16,7 @@ import io.trimfan.reuse.ReuseFormat;
  * holds rows ends with {@link #PADDING_SIZE} spare bytes.
  *
  * <pre>
- * [0,8) entity ID   [8,16) revision   [16] referenced flag   [17,20) size in cache lines   [20,24) signature tag
+ * [0,16) key   [16] referenced flag   [17,20) size in cache lines   [20,24) signature tag
  * [24,size) the values, see {@link RowLayout}
  * </pre>
  */
@@ -24,7 +24,7 @@ final class RowMemory {
     /** A vector load may read this far past the end of a row. */
     static final int PADDING_SIZE = 64;
 
-    static final int REVISION_OFFSET = 8;
+    static final int SECOND_KEY_WORD_OFFSET = 8;
     static final int REFERENCED_OFFSET = 16;
     static final int TAG_OFFSET = 20;
     static final int HEADER_SIZE = 24;
@@ -34,16 +34,16 @@ final class RowMemory {
 
     private RowMemory() {}
 
-    static long getEntityId(long row) {
+    static long getFirstKeyWord(long row) {
         return ALL.get(LONG, boundAddress(row));
     }
 
-    static long getRevision(long row) {
-        return ALL.get(LONG, boundAddress(row) + REVISION_OFFSET);
+    static long getSecondKeyWord(long row) {
+        return ALL.get(LONG, boundAddress(row) + SECOND_KEY_WORD_OFFSET);
     }
 
     static long getHash(long row) {
-        return ReuseFormat.hashKey(getEntityId(row), getRevision(row));
+        return ReuseFormat.hashKey(getFirstKeyWord(row), getSecondKeyWord(row));
     }
 
     static int getSize(long row) {

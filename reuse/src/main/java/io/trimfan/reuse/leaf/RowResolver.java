@@ -131,7 +131,7 @@ final class RowResolver {
 
     private void addRow(int row, long address) {
         int size = RowMemory.getSize(address);
-        digest.setKey(row, RowMemory.getEntityId(address), RowMemory.getRevision(address));
+        digest.setKey(row, RowMemory.getFirstKeyWord(address), RowMemory.getSecondKeyWord(address));
         descriptors[row] = RowPrefetcher.describeRow(address, size);
         totalSize += size;
     }

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leaf's bounded off-heap cache of trimmed candidate rows, shared by all roots and threads. A revision is never reused, so no
+ * A leaf's bounded off-heap cache of trimmed candidate rows, shared by all roots and threads. A key determines the values, so no
  * row needs invalidation. The index takes a sixteenth of the capacity at once; the rest is committed as it fills.
  */
 public final class TrimmedRowCache implements AutoCloseable {
@@ -146,14 +146,14 @@ public final class TrimmedRowCache implements AutoCloseable {
             boolean storedAll = true;
             for (int index = 0; index < frame.getInlineCount(); index++) {
                 long row = frame.getInlineRow(index);
-                if (RowMemory.getRevision(row) == ReuseFormat.NO_REVISION) {
+                if (RowMemory.getSecondKeyWord(row) == ReuseFormat.UNCACHEABLE) {
                     continue;
                 }
                 long hash = RowMemory.getHash(row);
                 long cached = ring.getIndex().findRow(section.tag, hash);
                 if (cached != 0
-                        && RowMemory.getEntityId(cached) == RowMemory.getEntityId(row)
-                        && RowMemory.getRevision(cached) == RowMemory.getRevision(row)) {
+                        && RowMemory.getFirstKeyWord(cached) == RowMemory.getFirstKeyWord(row)
+                        && RowMemory.getSecondKeyWord(cached) == RowMemory.getSecondKeyWord(row)) {
                     ring.markReferenced(cached);
                     duplicateCount++;
                 } else if (ring.tryInsertRow(row)) {

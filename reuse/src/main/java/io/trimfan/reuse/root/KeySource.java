@@ -18,7 +18,7 @@ public interface KeySource {
 
     /**
      * Returns two words per candidate, which callers must not modify. A second word of {@link
-     * io.trimfan.reuse.ReuseFormat#NO_REVISION} makes the row inline and uncached.
+     * io.trimfan.reuse.ReuseFormat#UNCACHEABLE} makes the row inline and uncached.
      */
     long[] getKeys(FetchedRows candidates, Signature signature);
 }

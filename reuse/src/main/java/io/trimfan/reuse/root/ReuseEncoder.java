@@ -104,7 +104,7 @@ public final class ReuseEncoder {
         for (int row = 0; row < firstWords.length; row++) {
             int candidate = projection.getCandidateIndex(row);
             firstWords[row] = candidateKeys[2 * candidate];
-            secondWords[row] = coldStart.get(candidate) ? ReuseFormat.NO_REVISION : candidateKeys[2 * candidate + 1];
+            secondWords[row] = coldStart.get(candidate) ? ReuseFormat.UNCACHEABLE : candidateKeys[2 * candidate + 1];
         }
         return new KeyedRows(
                 projection, candidateKeys, coldStart, new RowKeys(firstWords, secondWords, digest), sample);

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 final class RowDirectory {
     /*
      * The table is 8-way set-associative. A key is the hash and the time of the entry's last use. Time advances with the
-     * number of new entries, so a lookup seldom writes, and the entries of superseded revisions are replaced first.
+     * number of new entries, so a lookup seldom writes, and the entries of superseded rows are replaced first.
      */
     static final int WORD_COUNT = 3;
     static final int BIT_COUNT = WORD_COUNT * Long.SIZE;

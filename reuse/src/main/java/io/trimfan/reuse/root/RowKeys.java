@@ -28,7 +28,7 @@ public final class RowKeys {
             hashes[row] = ReuseFormat.hashKey(firstWords[row], secondWords[row]);
             Bytes.setLong(packedHashes, row * ReuseFormat.HASH_SIZE, hashes[row]);
             rowDigest.setKey(row, firstWords[row], secondWords[row]);
-            if (secondWords[row] == ReuseFormat.NO_REVISION) {
+            if (secondWords[row] == ReuseFormat.UNCACHEABLE) {
                 uncacheableRows.set(row);
             }
         }

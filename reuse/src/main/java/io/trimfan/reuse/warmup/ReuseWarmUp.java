@@ -155,7 +155,7 @@ public final class ReuseWarmUp {
         if (index == REQUEST_COUNT - 1) {
             ids[0]--;
             candidates[0] =
-                    Row.of(candidates[0].getRevision() + ReuseFormat.ENTITY_MULTIPLIER, candidates[0].copyGroups());
+                    Row.of(candidates[0].getRevision() + ReuseFormat.KEY_MULTIPLIER, candidates[0].copyGroups());
             // Inline row 3 has the hash of inline row 1, and replaces it in the cache.
             ids[3] = ids[1] - 1;
             candidates[3] = candidates[0];
