@@ -17,14 +17,22 @@ final class RowIndex {
     static final class RowVersion {
         private final Scope scope;
         private final int id;
+        private final long revision;
         private final int generation;
         private final WrittenGroups groups;
         private final @Nullable RowVersion previous;
         private double supersededAt = Double.POSITIVE_INFINITY;
 
-        private RowVersion(Scope scope, int id, int generation, WrittenGroups groups, @Nullable RowVersion previous) {
+        private RowVersion(
+                Scope scope,
+                int id,
+                long revision,
+                int generation,
+                WrittenGroups groups,
+                @Nullable RowVersion previous) {
             this.scope = scope;
             this.id = id;
+            this.revision = revision;
             this.generation = generation;
             this.groups = groups;
             this.previous = previous;
@@ -67,21 +75,30 @@ final class RowIndex {
         }
     }
 
-    private final Map<Long, RowVersion> rowByRevision = new HashMap<>();
+    // Most of millions of rows are written once, and an array finds them with fewer cache misses than a map.
+    private final @Nullable RowVersion[] latestUsers;
+    private final @Nullable RowVersion[] latestCandidates;
+    private final Map<Long, RowVersion> earlierRowByRevision = new HashMap<>();
 
     RowIndex(Workload workload, List<RowWrite> writes) {
-        @Nullable RowVersion[] latestUsers = new RowVersion[workload.userCount()];
-        @Nullable RowVersion[] latestCandidates = new RowVersion[workload.candidateCount()];
+        latestUsers = new RowVersion[workload.userCount()];
+        latestCandidates = new RowVersion[workload.candidateCount()];
         for (RowWrite write : writes) {
-            addWrite(write, write.scope() == Scope.USER ? latestUsers : latestCandidates);
+            addWrite(write, getLatestRows(write.scope()));
         }
     }
 
     /** Returns null if the benchmark never gave the entity that revision. */
     @Nullable
     RowVersion findRow(Scope scope, long id, long revision) {
-        RowVersion row = rowByRevision.get(revision);
+        @Nullable RowVersion[] latestById = getLatestRows(scope);
+        RowVersion latest = id >= 0 && id < latestById.length ? latestById[(int) id] : null;
+        RowVersion row = latest != null && latest.revision == revision ? latest : earlierRowByRevision.get(revision);
         return row != null && row.scope == scope && row.id == id ? row : null;
+    }
+
+    private @Nullable RowVersion[] getLatestRows(Scope scope) {
+        return scope == Scope.USER ? latestUsers : latestCandidates;
     }
 
     private void addWrite(RowWrite write, @Nullable RowVersion[] latestById) {
@@ -94,9 +111,11 @@ final class RowIndex {
             }
             WrittenGroups groups = transitions.computeIfAbsent(
                     previous == null ? WrittenGroups.INITIAL : previous.groups, before -> before.applyWrite(write));
-            RowVersion row = new RowVersion(write.scope(), id, write.generations()[index], groups, previous);
-            latestById[id] = row;
-            rowByRevision.put(write.firstRevision() + index, row);
+            latestById[id] = new RowVersion(
+                    write.scope(), id, write.firstRevision() + index, write.generations()[index], groups, previous);
+            if (previous != null) {
+                earlierRowByRevision.put(previous.revision, previous);
+            }
         }
     }
 }

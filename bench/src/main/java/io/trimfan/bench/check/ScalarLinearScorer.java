@@ -3,7 +3,6 @@ package io.trimfan.bench.check;
 import io.trimfan.bench.generator.LinearSpec;
 import io.trimfan.core.feature.Feature;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Adds a linear model's products one by one, in canonical feature order. */
@@ -51,16 +50,22 @@ final class ScalarLinearScorer implements ScalarScorer {
         float[] weights = term.spec().weights();
         for (int element = 0; element < weights.length; element++) {
             float[] values = block.getColumn(term.slot().firstColumn() + element);
-            if (nonNullRows.length < sums.length) {
-                Arrays.fill(scratch, term.spec().nullValue());
-                for (int index = 0; index < nonNullRows.length; index++) {
-                    scratch[nonNullRows[index]] = values[index];
-                }
-                values = scratch;
-            }
             float weight = weights[element];
+            if (nonNullRows.length == sums.length) {
+                for (int row = 0; row < sums.length; row++) {
+                    sums[row] += weight * values[row];
+                }
+                continue;
+            }
+            for (int index = 0; index < nonNullRows.length; index++) {
+                scratch[index] = sums[nonNullRows[index]] + weight * values[index];
+            }
+            float nullProduct = weight * term.spec().nullValue();
             for (int row = 0; row < sums.length; row++) {
-                sums[row] += weight * values[row];
+                sums[row] += nullProduct;
+            }
+            for (int index = 0; index < nonNullRows.length; index++) {
+                sums[nonNullRows[index]] = scratch[index];
             }
         }
     }

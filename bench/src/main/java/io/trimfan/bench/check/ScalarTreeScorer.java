@@ -1,6 +1,7 @@
 package io.trimfan.bench.check;
 
 import com.google.common.primitives.Floats;
+import com.google.common.primitives.Ints;
 import io.trimfan.bench.generator.TreeSpec;
 import io.trimfan.core.feature.Feature;
 import java.util.Arrays;
@@ -73,7 +74,10 @@ final class ScalarTreeScorer implements ScalarScorer {
             visitNode(tree, isDefault ? defaultChild : otherChild, label, block, labelByRow, leafByLabel);
             return;
         }
-        if (relabelRows(split, rows, values, label, otherChild, labelByRow)) {
+        boolean hasMovedRows = rows.length == labelByRow.length
+                ? relabelDenseRows(split, values, label, otherChild, labelByRow)
+                : relabelRows(split, rows, values, label, otherChild, labelByRow);
+        if (hasMovedRows) {
             visitNode(tree, otherChild, otherChild, block, labelByRow, leafByLabel);
         }
         visitNode(tree, defaultChild, label, block, labelByRow, leafByLabel);
@@ -91,5 +95,18 @@ final class ScalarTreeScorer implements ScalarScorer {
             movedCount += moved;
         }
         return movedCount > 0;
+    }
+
+    /** Like {@link #relabelRows}, for a column without nulls. Masks replace the comparisons, which the JIT would not vectorize. */
+    private static boolean relabelDenseRows(Split split, float[] values, int label, int newLabel, int[] labelByRow) {
+        int defaultLeftMask = split.defaultLeft() ? -1 : 0;
+        float threshold = split.threshold();
+        for (int row = 0; row < labelByRow.length; row++) {
+            int leftMask = (int) Math.signum(values[row] - threshold) >> 31;
+            int labelMask = ((labelByRow[row] ^ label) - 1) >> 31;
+            int movedMask = labelMask & (leftMask ^ defaultLeftMask);
+            labelByRow[row] ^= movedMask & (label ^ newLabel);
+        }
+        return Ints.contains(labelByRow, newLabel);
     }
 }
