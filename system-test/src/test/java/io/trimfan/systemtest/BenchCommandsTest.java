@@ -49,7 +49,9 @@ class BenchCommandsTest {
                         .security(ClusterSpec.Security.TLS)
                         .addArguments(NodeRole.ROOT, "--warm-up=on")
                         .addArguments(NodeRole.LEAF, "--warm-up=on"))) {
-            cluster.runCommand("bench", "prepare", WORKLOAD, "--state", state);
+            cluster.getProcesses().killNode("p0-0");
+            cluster.runCommand("bench", "prepare", WORKLOAD, "--state", state, "--no-wait");
+            cluster.getProcesses().restartNode("p0-0");
             cluster.tryCommand("bench", "drive", "../workloads/small.json", "--state", state)
                     .assertFailure("differs in more than traffic and events");
             String address = "127.0.0.1:" + TestCluster.findFreePort();

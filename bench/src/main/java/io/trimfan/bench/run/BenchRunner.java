@@ -39,7 +39,7 @@ public final class BenchRunner {
                     .formatted(
                             (long) workload.userCount() + workload.candidateCount(),
                             workload.models().size()));
-            coordinator.prepareCluster();
+            coordinator.prepareCluster(/* waitsForLeaves= */ true);
             injector.beginRun();
             T result = experiment.apply((schedule, maxIncompleteCount) ->
                     runner.join().runTrial(schedule, maxIncompleteCount, coordinator, options.trimming()));

@@ -80,7 +80,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     /** Creates the catalog and the partitions, loads all rows, and returns once the leaves serve their models. */
-    public void prepareCluster() {
+    public void prepareCluster(boolean waitsForLeaves) {
         Workload workload = dataset.getWorkload();
         new CatalogAdmin(registry).applyCatalog(GeneratedFeature.toCatalog(dataset.getFeatures()));
         new TopologyAdmin(registry)
@@ -90,7 +90,9 @@ public final class Coordinator implements AutoCloseable {
         rollouts.deployInitialVersions();
         featureWriter.loadRows(Scope.USER, workload.userCount());
         featureWriter.loadRows(Scope.CANDIDATE, workload.candidateCount());
-        rollouts.restoreInitialVersions();
+        if (waitsForLeaves) {
+            rollouts.restoreInitialVersions();
+        }
     }
 
     public History getHistory() {

@@ -32,9 +32,10 @@ public final class PreparedCluster implements AutoCloseable {
         coordinator = new Coordinator(workload, cluster, history, null);
     }
 
-    public static void prepareCluster(ClusterFile cluster, Workload workload, Path stateFile) throws IOException {
+    public static void prepareCluster(ClusterFile cluster, Workload workload, Path stateFile, boolean waitsForLeaves)
+            throws IOException {
         try (PreparedCluster prepared = new PreparedCluster(cluster, workload, stateFile, History.EMPTY)) {
-            prepared.coordinator.prepareCluster();
+            prepared.coordinator.prepareCluster(waitsForLeaves);
         }
     }
 

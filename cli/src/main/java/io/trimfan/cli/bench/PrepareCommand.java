@@ -28,6 +28,11 @@ final class PrepareCommand implements Callable<Integer> {
             description = "Receives the row revisions and model versions, for 'bench drive'.")
     private Path stateFile;
 
+    @Option(
+            names = "--no-wait",
+            description = "Do not wait for the leaves, so that only the registry and the store need to be running.")
+    private boolean noWait;
+
     @Mixin
     private ClusterOption cluster;
 
@@ -38,8 +43,12 @@ final class PrepareCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ReportOptions.checkWritable(stateFile);
         Workload workload = Workload.read(workloadFile);
-        PreparedCluster.prepareCluster(cluster.readClusterFile(), workload, stateFile);
-        command.commandLine().getOut().printf("The cluster is ready for workload '%s'.%n", workload.name());
+        PreparedCluster.prepareCluster(cluster.readClusterFile(), workload, stateFile, !noWait);
+        command.commandLine()
+                .getOut()
+                .printf(
+                        "The %s ready for workload '%s'.%n",
+                        noWait ? "registry and the store are" : "cluster is", workload.name());
         return 0;
     }
 }
