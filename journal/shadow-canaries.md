@@ -27,3 +27,9 @@ would remove that wait, at the price of answers out of order. It was not built.
 In 1 of 1,000 random fault schedules with shadows, a root refused a request without being overloaded. The guess was that a shadow's
 replies, as latency samples of their partition, had caused it. Ignoring them changed nothing: both replicas of that partition were slow,
 and no late reply was a shadow's. The exception for shadows was removed again.
+
+26,000 further schedules with shadows had no such refusal. Directed ones, which pause, isolate and slow both replicas of one partition up to ten
+times in 2 s, had it in 2 of 15,000 with a shadow and in 7 of 15,000 without. So shadows are not the cause. Any window with an expired frame
+counted as growth of the partition's queue, and a stall's backlog expires too, but only once. An expiry now counts only after a window
+that had one. The same schedules then gave 0 and 2 refusals, which remain. In one, successive faults raised even the quickest answer's
+delay from 85 to 125 to 142 ms within 760 ms, as a queue would. In the other, backlogs expired in three windows in a row.

@@ -62,6 +62,9 @@ public final class QueueMonitor {
     @GuardedBy("this")
     private boolean hasExpiry;
 
+    @GuardedBy("this")
+    private boolean hadExpiryInPreviousWindow;
+
     /** The usual latency outside overload. NaN before the first sample. */
     @GuardedBy("this")
     private double baseNanos = Double.NaN;
@@ -122,6 +125,7 @@ public final class QueueMonitor {
         }
         previousMinNanos = minNanos;
         sampleCount = 0;
+        hadExpiryInPreviousWindow = hasExpiry;
         hasExpiry = false;
         return delay;
     }
@@ -152,8 +156,11 @@ public final class QueueMonitor {
         standingSampleCount += sampleCount;
         if (!measuresWait && growthRate > MAX_GROWTH_RATE) {
             growthCount = 1;
-        } else {
-            growthCount = measuresWait || hasExpiry || growthRate > MIN_GROWTH_RATE ? growthCount + 1 : 0;
+        } else if (measuresWait || growthRate > MIN_GROWTH_RATE || (hasExpiry && hadExpiryInPreviousWindow)) {
+            // A saturated stage keeps expiring work, whereas a stall's backlog expires once.
+            growthCount++;
+        } else if (!hasExpiry) {
+            growthCount = 0;
         }
         boolean isSevere = delay.minNanos > MAX_DELAY_TIMEOUTS * window.getTimeoutNanos()
                 && standingSampleCount >= MIN_SEVERE_SAMPLE_COUNT;

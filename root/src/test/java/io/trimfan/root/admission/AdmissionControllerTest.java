@@ -171,6 +171,18 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void stallWhoseBacklogExpiresOnSlowPartitionIsNotOverload() {
+        timeOutRequests(3, 1);
+        timeOutRequests(3, 100);
+        timeOutRequests(3, 100);
+        timeOutRequests(3, 150);
+        partition.recordExpiry(MILLISECONDS.toNanos(400));
+        timeOutRequests(3, 120);
+        timeOutRequests(3, 150);
+        assertThat(controller.isOverloaded()).isFalse();
+    }
+
+    @Test
     void partitionThatRarelyAnswersIsOverloadedOnceItsDelayHasGrownForLonger() {
         for (int window = 0; window <= 10 && !controller.isOverloaded(); window++) {
             timeOutRequests(1, 75 * window);
