@@ -58,7 +58,29 @@ A loop on one thread of a busy machine recorded requests of 40 calls with 900 sc
 | The same, by user | 78 to 103 |
 
 A request of the main job takes 5.5 ms on its root and 23 ms on the leaves, so that is at most 2.2% of the root's time and 0.4% of the
-total, with every model in a canary. The main job's goodput was not measured with and without it.
+total, with every model in a canary.
+
+### The main job with and without it
+
+A build of bc27953 was stripped of canary assignment and recording, the per-version histograms, the status window and the leaf's scoring time,
+and also of the [rules for stream-safe writes](stream-safe-writes.md#cost-for-the-main-job). The two builds alternated on an otherwise idle 32-vCPU
+virtual machine, with `bench run workloads/wanderpost.json --time-scale 0.6`. Times are ms per request:
+
+| | Stripped | Whole | Ratio of medians |
+| --- | --- | --- | ---: |
+| Roots' CPU | 10.80, 10.03, 9.93 | 10.21, 10.32, 11.23 | 1.028 |
+| Leaves' CPU | 15.29, 14.49, 14.78 | 14.62, 14.87, 15.32 | 1.006 |
+| Store's CPU | 4.92, 4.76, 4.66 | 5.06, 4.68, 5.35 | 1.063 |
+| All servers' CPU | 31.11, 29.38, 29.47 | 30.00, 29.97, 32.00 | 1.018 |
+| Latency, p50 | 15.9, 13.7, 13.8 | 13.6, 14.2, 16.8 | 1.032 |
+| Latency, p99 | 119, 122, 36 | 146, 40, 62 | 0.52 |
+| Complete, % | 98.67, 98.65, 100 | 95.80, 100, 99.97 | |
+
+The host was busy, and runs of one build differ by 6%, so this comparison cannot resolve 2%. Profiles of the same commit on separate machines
+at 400 requests per second can: all per-version meters, the older ones included, the canaries and the status window are 1.08% of a root's
+15,795 samples, and the leaf's clock reads are none of its 1,472. At the table's proportions, that is 0.4% of all servers' CPU. Goodput was not compared.
+
+### Reports
 
 With scores of both signs and widely spread times, one root's report of one canary is 313 kB of JSON, and its analysis takes 8 to 17 ms.
 From 150 roots that would be 47 MB for each verdict, which has not been tried. Coarser bins or a binary form would reduce it.
@@ -70,3 +92,6 @@ From 150 roots that would be 47 MB for each verdict, which has not been tried. C
 - Thresholds are in the deployment record, so roots and backups have them without another watch or file.
 - `rollout run` keeps no state but the canary's share, and each of its changes is conditional on the canary's start time. Otherwise raising
   the share just after someone's rollback would start the canary again.
+- A canary for 0.2% of users left all candidates of its 5 requests unscored, and `promote` accepted it as inconclusive. It now refuses a canary
+  that has scored nothing. The verdict stays inconclusive, because one failed fetch must not make `rollout run` roll back.
+- The status page's latencies use the same histogram. The exported scores keep fixed decimal bounds, which its bins cannot give exactly.

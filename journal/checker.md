@@ -104,3 +104,20 @@ the root refused requests. The clients had hedged 32 to 69 requests to the only 
 
 The audit compared the leaves' required bytes with the checker's over the whole run, so it spread the warm-up's hedges over the
 steady state. It now compares them only after the warm-up. Hedges after that still count as excess bytes.
+
+## Ten million posts
+
+Three alternating runs on one thread of a busy host, with 14 versions. The scores and required bytes of 2,400 requests were equal.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Each entity's latest row is in an array, and only earlier ones in the map: ms per request | 0.8 to 1.1 | 0.4 |
+| The same: heap in MB | 955 | 623 |
+| Vectorized splits on dense columns, and one pass per sparse linear term (not measured apart): ms per request | 6.5 to 8.9 | 5.8 to 7.6 |
+
+The JIT left the split's loop scalar while it took the sign from `floatToRawIntBits`. With `Math.signum` that loop is 6 times as fast. The rest
+of the profile is flat, so the larger saving is to stop the cluster before checking, and to start roots and leaves only after loading.
+
+Loading 400,000 full rows took 66 µs of the loader's CPU per row, and 75 to 93 µs on each voter, of which 18 µs are on the one thread that applies
+the log. A rehearsal with 10 million rows of 30 features and 8 candidates per request loaded one shard in 126 s. Three drivers with 2 GB of heap
+then sent 3,000 requests per second, and finished 14 s after the traffic, while the cluster was being stopped. Full rows were not rehearsed.

@@ -41,3 +41,10 @@ Two roots polled each of 32 rows with a TTL of 3 s, at a load average near 110 o
 An idle shard appends two entries a second, and each removes 10,000 entities, so a million rows that were loaded in 20 s were used for
 up to 35 and 30 s too long. Appending every 100 ms while there is a backlog gave 27, 18 and 7 s, and was dropped: it still missed 2 s,
 and it gives the thread that applies writes no idle time.
+
+## Cost for the main job
+
+Its writes have no event time or expiry, so they store no metadata. A build of bc27953 merged rows directly, and had no expiry index and no metadata
+check on reads. In [three alternating runs](canary-verdict.md#the-main-job-with-and-without-it), the store took 4.66 to 4.92 ms of CPU per request
+without these and 4.68 to 5.35 with them. The medians differ by 1.0% of all servers' CPU, which is within the noise. In a store node's profile at 400
+requests per second, all of `ChangeRule`, `StoredEntity` and the expiry scan are 0.75% of 9,484 samples, or about 0.1% of all servers' CPU.
