@@ -9,3 +9,4 @@
 
 Warming only the roots was not enough for `RowReuseTest`. The cold leaves stalled, and one run had 364 failovers and sent 56 kB per request. With both warm,
 a run had none, sent 8.5 kB, and had a p99 of 86 ms instead of 4.8 s. The test takes twice as long.
+On 2 cores, the leaf that it kills may no longer return before the traffic ends. `ReuseScheduleTest` also covers that case.
