@@ -5,7 +5,6 @@ import io.trimfan.core.column.WordBatch;
 import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.Link;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Equals {@link LinearScorer} for a {@link WordBatch}. */
@@ -31,9 +30,9 @@ final class WordLinearScorer extends WordScorer {
 
     @Override
     void locateInputs(WordLayout layout) {
-        Arrays.setAll(
-                locations,
-                column -> layout.locateElement(columns.featureIndexes[column], columns.elementIndexes[column]));
+        for (int column = 0; column < locations.length; column++) {
+            locations[column] = layout.locateElement(columns.featureIndexes[column], columns.elementIndexes[column]);
+        }
     }
 
     @Override

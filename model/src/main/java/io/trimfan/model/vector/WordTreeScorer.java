@@ -13,7 +13,6 @@ import io.trimfan.core.column.WordLayout;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.Precision;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 
 /**
  * Scores small trees on word columns. It resolves the splits on user and context features once per batch, and lists the other
@@ -58,8 +57,10 @@ final class WordTreeScorer extends WordScorer {
 
     @Override
     void locateInputs(WordLayout layout) {
-        Arrays.setAll(
-                locations, input -> layout.locateElement(trees.featureIndexes[input], trees.elementIndexes[input]));
+        // A lambda would be allocated unless C2 inlines its caller, and the warm-up waits until nothing is allocated.
+        for (int input = 0; input < locations.length; input++) {
+            locations[input] = layout.locateElement(trees.featureIndexes[input], trees.elementIndexes[input]);
+        }
     }
 
     @Override
