@@ -266,4 +266,5 @@ store reads of requests for another from 0 to 51% of their rows. Both rules now 
 
 Choosing one leaf per partition before the fetch would fetch less still. It was not built: a hedge or a failover to the other replica
 would then need a second round trip to the store, and the choice would be older by the fetch's duration. The cost is that a canary
-whose frames are plain makes every request for its partition fetch all values.
+whose frames are plain makes every request for its partition fetch all values. It was
+[built later](backfill.md#which-values-a-request-fetches).
