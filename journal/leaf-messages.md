@@ -52,3 +52,16 @@ of one read with one write in either case.
   rose from 7.6 to 14.7 ms, because requests waited for the lane's thread. `LaneLoad` now estimates when the lane's work ends.
 - **That a batch can send every partition to the replica with the same index.** All first replicas then fail together when their
   zone is lost, which looks like the root's own link, and no frame is hedged. The seed is now permuted per partition.
+
+## Plain frames are not packed
+
+Packing came with 03afeb0, whose plain frames had a higher median than those of 252ab9c. A plain fan-out occupies its worker for 5 ms or more, and the
+answers to the worker's earlier request wait meanwhile. Frames of 250 kB share no packets either. So a worker whose frames average over 128 kB
+now takes one request at a time. Two pairs of roots alternated on one cluster, for 11 s each at 1,000 requests per second, which nearly saturated the machine.
+
+| Workers | Complete, % | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Packed | 78.7, 97.9, 99.8, 97.1 | 79.3, 31.8, 17.8, 24.5 | 200, 125, 89, 127 |
+| One request at a time | 91.9, 99.1, 100, 89.9 | 30.3, 21.1, 14.8, 45.2 | 158, 115, 55, 180 |
+
+That is better in three pairs of four, at equal CPU time. One run of 252ab9c with Redis, just afterwards, gave 100%, 12.2 and 44.

@@ -131,8 +131,16 @@ The same root had needed 14 to 19 s on the reference cluster, whose machines are
 - Not tried: pre-touching the heap in the background, and starting the warm-up while the store and the registry connect. The second would
   initialize Netty's classes on two threads at once.
 
-A new root of warm leaves then reads their history, 4,096 changes per answer at 70 to 95 ns each. For its first few hundred requests that
-is about 10 ms per request, twice its usual CPU time.
+A new root of warm leaves then read their history, 4,096 changes per answer at 70 to 95 ns each. For its first few hundred requests that
+was about 10 ms per request, twice its usual CPU time. On separate machines, a restarted root took a third of its share for 12 s.
+
+| Option | Verdict |
+| --- | --- |
+| Shorter pages | Not built: frames would take two exchanges for longer. |
+| Apply the pages on another thread | Not built: each answer would repeat the page until that thread had finished. |
+| **Chosen:** read the pages before readiness, with frames of no rows, for at most 5 s | With 12 leaves of about 280,000 rows, the workers took 4.8 and 4.2 ms per request in the first 2 s, against 11.3 and 12.0. The start took 0.4 s longer. |
+
+The start times above predate this.
 
 ## Ports
 
