@@ -5,7 +5,7 @@ The main benchmark cost a root 7.5 ms per request on one machine, and the goal w
 ## Stages
 
 One async-profiler run of 15 s on a warm root, at 180 requests per second, with 80 leaves on an otherwise idle 32-vCPU machine. The rooflines
-are estimates: 10 GB/s for cold copies, 10 ns per overlapped cache miss, and the measured 15 µs for waking an idle vCPU.
+are estimates: 10 GB/s for cold copies, 10 ns per overlapped cache miss, and the profile's 15 µs for waking an idle vCPU.
 
 | Stage | What its roofline counts | Roofline, µs | Measured, µs | Designs tried |
 | --- | --- | ---: | ---: | --- |

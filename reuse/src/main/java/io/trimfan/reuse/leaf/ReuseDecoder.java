@@ -57,12 +57,12 @@ public final class ReuseDecoder {
      */
     public Result decodePayload(
             Signature signature, MemorySegment payload, int rowCount, Function<TiledBatch, float[]> scorer) {
-        CachedRowBatch batch = batches.getValue(signature);
         TrimmedRowCache.Section section = cache.openSection(signature);
         if (rowCount == 0 && payload.byteSize() == ReuseFormat.HEADER_SIZE) {
             long position = payload.get(NativeMemory.LONG, ReuseFormat.POSITION_OFFSET);
             return new MissingRows(new BitSet(0), cache.reportChanges(section, position));
         }
+        CachedRowBatch batch = batches.getValue(signature);
         try {
             frame.parsePayload(payload, rowCount, batch.getLayout(), section.tag());
             CacheReport baseReport = frame.hasDelta() ? deriver.deriveRows(frame, section) : null;

@@ -2,6 +2,7 @@ package io.trimfan.root.engine;
 
 import io.trimfan.core.NativeMemory;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.reuse.CacheReport;
 import io.trimfan.reuse.ReuseFormat;
 import io.trimfan.reuse.root.CacheMirror;
@@ -88,7 +89,10 @@ final class JournalReader implements AttemptListener {
             return;
         }
         Announcement version = connection.getAnnouncement();
-        if (version == null || !connection.acceptsEmptyFrames() || !transfers.allowsReuse(connection)) {
+        if (version == null
+                || !version.signature().readsScope(Scope.CANDIDATE)
+                || !connection.acceptsEmptyFrames()
+                || !transfers.allowsReuse(connection)) {
             readNextLeaf();
             return;
         }

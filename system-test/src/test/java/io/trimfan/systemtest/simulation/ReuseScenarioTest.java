@@ -219,6 +219,19 @@ class ReuseScenarioTest {
     }
 
     @Test
+    void readOfJournalsSkipsModelsWithoutCandidateFeatures() {
+        fixture = new ReuseFixture(1, CANDIDATE_COUNT, LARGE_CACHE_BYTES, LARGE_CACHE_BYTES);
+        cluster = fixture.cluster;
+        fixture.deployVersions(feature -> feature.scope() != Scope.CANDIDATE);
+        cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
+        Runnable pauseLeaves = () -> cluster.leaves
+                .keySet()
+                .forEach(leafId -> cluster.getLeafProcess(leafId).pauseMillis(500));
+
+        assertThat(restartAndReadJournals(0, pauseLeaves, 50)).isCompleted();
+    }
+
+    @Test
     void readOfJournalsEndsAtItsTimeoutIfALeafIsSilent() {
         startWarmCluster(LARGE_CACHE_BYTES, LARGE_CACHE_BYTES);
         SimulatedProcess leaf =
