@@ -30,7 +30,7 @@ not built: a gRPC server directly on Netty, and a fan-out in flat arrays in plac
 
 ## The JIT compiler
 
-The 7.5 ms were those of the seconds 15 to 45 of a new cluster, and C2 took about a quarter. It compiles the code that runs once per request
+The 7.5 ms were those of the seconds 15 to 45 of a new cluster. In two later runs, C2 took 17% and 23% of such a period. It compiles the code that runs once per request
 after 5,000 requests, all at about the same time, so each method is inlined again into each of its callers.
 
 Roots with different options served one cluster side by side. Cells are C2's CPU seconds, and then all threads' ms per request.
