@@ -4,7 +4,8 @@
 
 A leaf spent 1.9 times as much CPU on a reuse frame as on a plain one, and the goal was at most 1.3. It turned cached rows into a
 whole plain payload of about 250 kB: it summed the columns' sizes, loaded the output into the CPU cache, wrote it, and validated it
-again before scoring. **The goal is missed: the ratio is now about 1.7.**
+again before scoring. **The goal is missed: the ratio is now about 1.5 in the full main benchmark.** The sections up to
+[Second design: word blocks](#second-design-word-blocks) describe the first design, tiles, which still serves the models that the second cannot.
 
 ## Design
 
@@ -126,12 +127,104 @@ the host.
   blocks of 128, measured in the same pair; it stays because it needs less scratch memory.
 - Tiles of 128, 256 and 512 rows are within the noise for linear models: 265, 263 and 260.
 
+## Second design: word blocks
+
+`perf record -e cpu-clock -F 1999` on 14 of the main benchmark's 80 leaves, with `jcmd PID Compiler.perfmap`, showed what the microbenchmark
+lacks: first-touch page faults, the JIT compiler, and about 60 insertions per frame. The machine was an otherwise idle 32-vCPU EPYC with AVX2.
+Figures are µs per frame, from one run each. They include the profiler's overhead, and the two commits sampled different leaves on
+different hosts.
+
+| Stage | bc27953, reuse | Plain | Word blocks, reuse | Plain |
+| --- | ---: | ---: | ---: | ---: |
+| Committing the ring's pages | 127 | | 4 | |
+| JIT compiler | 97 | 41 | 65 | 56 |
+| Kernel, on the serving thread | 90 | 129 | 80 | 169 |
+| Waiting for slots and rows | 127 | | 90 | |
+| Rows to columns | 132 | | 64 | |
+| Scorers | 140 | 120 | 87 | 147 |
+| Rest of the serving thread | 199 | 112 | 199 | 142 |
+
+A tile narrows each dense element and compacts each sparse column, and the scorer then undoes both. A `WordBatch` instead gives 64 rows as
+columns of 32-bit words: the rows' transposed words, and one full column per sparse feature, with a sentinel for null.
+
+- Kernels extract narrow elements by shifts. Every tree split becomes `(word << shift) + addend > bound`; sparse floats become ordered
+  integers as they are scattered, so a cached row stays independent of the model.
+- `WordTreeScorer` resolves the splits on user features once per frame, and blends leaf values bottom-up. That needs no lookup of a leaf
+  from a bitmask, for which AVX2 has no instruction. The prototype's bitmasks were not built.
+- Tiles remain for 64-bit values, nullable `int32` and vectors, categorical splits on candidates, float64 ensembles and large trees. Plain
+  frames also keep them, because their columns are already narrow. So there are two sets of kernels.
+- The index is tables of up to 1 MiB that double separately, so growing needs no second table and no long pause.
+- A pin now stops the ring's head, and the tail runs up to 4 MiB ahead. Before, a row that some frame always pinned could block every insertion.
+- The warm-up commits a third of the cache, at most 512 MiB. **That moves CPU time to the start and saves none;** a leaf with a full cache never
+  had this cost. It is about half of the gain below, by the profile.
+
+The leaves' CPU time per request in ms, on that machine, in the order of the runs. No score was wrong. The last pair had the profiler attached.
+
+```sh
+bin/trimfan bench run workloads/wanderpost.json --time-scale 0.5 --warmup 15s --row-reuse on   # and off
+```
+
+| bc27953, reuse | Plain | Reuse | Plain | Reuse | Plain | Reuse |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 30.06 | 15.37 | 23.33 | 15.84 | 24.63 | 16.69 | 20.45 |
+
+The pairs' ratios are 1.52, 1.55 and 1.23, and that of the medians is 1.47. An earlier pair of bc27953 took 28.70 and 14.36, or 2.0. The new
+commit also has [derived rows](derived-rows.md).
+
+### What each change gained
+
+Leaf processes with the launcher's options took turns on one core of a busy AVX-512 machine, and received the same Zipf-distributed frames
+over TCP. Figures are µs of the serving thread for frames 3,000 to 6,000, for a tree model (27% of the features) and a linear one (23%).
+Each row is one run; compare only within it.
+
+| Change | Measured part | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Word blocks | All | 777, 636 | 666, 571 | yes |
+| ... and the growing index, with AVX2 only, on a quieter machine | All, trees | 419 | 393 | |
+| AVX2 transposition by rotations and blends | Transposition | 32 | 12 | yes |
+| An index that doubles when half full | Loads | 125, 106 | 112, 92 | yes |
+| | All | 778, 640 | 763, 660 | |
+| ... when a quarter full, and separate loops to check and add rows | Lookup | 41, 36 | about 30 | yes |
+| List all sparse entries, then scatter them in one loop | Scatter | 38, 32 | 50, 41 | no |
+| Scatter four entries per step | Scatter | 37, 36 | 37, 32 | no |
+| The tree program in native memory, with precomputed shifts | Program and kernel | 90 | 101 | no |
+| Convert inline rows with local cursors, into prefetched memory | Conversion | 11, 9 | 19, 13 | no |
+| The JDK's GMAC in place of SHA-256, alone with cold caches | Check | 13 | 32 | no |
+
+With 3 or 20 rows per frame, only dense features, or features that are 10% null, `LeafFrameMeasurement` was faster than at bc27953 in one run each. Its
+unchanged plain path varied by a factor of 2 in those runs, so they rule out only a large loss.
+
+Wrong guesses:
+
+- I expected the tree kernel to beat `SCAN`. With AVX2 it takes about 93 µs against 72; only the cheaper conversion makes the sum smaller.
+- In C, mispredicted branches dominate the scatter, and unrolling lowers it from 18 to 13 µs. Neither attempt to remove them helped in Java.
+- A smaller index saves 16 µs of page walks in C. In the leaf, longer probes and the table lookup took most of that back. On 2-core machines with
+  a larger index, loading slots was 9% of the serving thread; the gain there is not measured.
+- A capturing lambda in `locateInputs` made the word kernels' warm-up, which waits for a round without allocation, time out on 2 cores.
+  The runs above predate that fix.
+
+### Stages against their rooflines
+
+µs per frame of the tree model with AVX-512, from the quieter run above, which predates the shorter lookup. "C" is a loop that does only
+that work, on the same core just afterwards. The other rooflines are estimates from instruction counts.
+
+| Stage | Roofline | Measured | Designs tried |
+| --- | ---: | ---: | --- |
+| Load slots and rows | 51 (C) | 61 | Per frame or per block; line counts in the index; integer or float loads; a growing index |
+| Look up and check rows | 10 | 27 | One loop or separate ones; blocks of 128; two load factors |
+| Verify the keys | 9 | 10 | SHA-256, GMAC |
+| Transpose dense words | 6 | 12 | Into a payload, tiles or word columns; unzips or rotations |
+| Fill in nulls | 12 (C) | 12 | Presence bits, a full matrix |
+| Scatter sparse values | 12 to 17 (C) | 31 | Column cursors; a matrix by row, by list or unrolled |
+| Resolve user splits | 15 | 31 | Inside `SCAN`'s descent; a program on the heap or in native memory |
+| Evaluate candidate splits | 20 | 42 | Row sets; blends, with two instruction formats |
+| Convert and insert 63 rows | 10 | 26 | Only the local cursors above |
+
 ## What is left
 
-In a running leaf a frame takes about 660 µs: kernel 125, scorers 130 and row reuse 240. Of those, prefetching is 92, the scatter 40, the
-transposition 40 and checking the rows' headers 18. Not built:
+The rooflines put the ratio near 1.25, so 1.3 needs nearly every stage at its roofline. Two stages are above twice theirs after only local changes:
 
-- **An index that grows.** The 128 MiB index of a 2 GiB cache costs 24 µs more than one of 16 MiB, probably in page walks. Growing it
-  without a pause needs two tables at once.
-- **Sparse values in a full matrix that holds the nulls,** with a tree kernel for blocks of 64 rows. A prototype of that took 166 µs where
-  the old path took 384, without insertions. It needs a second set of kernels beside those for deep trees, 64-bit values and categories.
+- **Insertion** copies an inline row four times. Converting it from the frame straight into the ring would save two copies.
+- **Lookup** would vanish if roots sent the leaf's slot numbers, which needs a new protocol.
+
+A tree's comparisons could also be encoded when the model loads, rather than per frame.
