@@ -9,11 +9,21 @@ final class LatencyEstimate {
     private long deviationNanos;
 
     synchronized void addSample(long latencyNanos) {
-        if (meanNanos == 0) {
-            meanNanos = latencyNanos;
-        }
+        initializeMean(latencyNanos);
         deviationNanos += (Math.abs(latencyNanos - meanNanos) - deviationNanos) / SMOOTHING_DIVISOR;
         meanNanos += (latencyNanos - meanNanos) / SMOOTHING_DIVISOR;
+    }
+
+    /** Sets the mean, unless there is one. */
+    synchronized void initializeMean(long initialNanos) {
+        if (meanNanos == 0) {
+            meanNanos = initialNanos;
+        }
+    }
+
+    synchronized void clearSamples() {
+        meanNanos = 0;
+        deviationNanos = 0;
     }
 
     /** Returns 0 before the first sample. */

@@ -84,6 +84,18 @@ final class Root {
         return cost * latencyRatio * latencyRatio;
     }
 
+    /** Starts a root without samples at the latency of {@code other}, so that one slow first response does not set its share. */
+    void initializeLatency(Root other) {
+        balancingLatency.initializeMean(other.balancingLatency.getMeanNanos());
+    }
+
+    /** Discards the latencies and refusals from before an outage, which probably describe another process. */
+    synchronized void resetEstimates() {
+        latency.clearSamples();
+        balancingLatency.clearSamples();
+        refusalShare = 0;
+    }
+
     synchronized void recordAdmission(boolean admitted) {
         refusalShare += ((admitted ? 0 : 1) - refusalShare) / REFUSAL_WINDOW;
     }

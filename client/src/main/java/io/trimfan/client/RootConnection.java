@@ -191,9 +191,13 @@ final class RootConnection {
     }
 
     private void finishProbe(Status.Code code) {
+        boolean wasRootReachable = root.hasConnection(connection -> !connection.isUnreachable());
         // A proxy in front of the root may not pass health checks on.
         unreachable = code != Status.Code.OK && code != Status.Code.UNIMPLEMENTED;
         if (!unreachable) {
+            if (!wasRootReachable) {
+                root.resetEstimates();
+            }
             lastResponseNanos = System.nanoTime();
             ejected.set(false);
         } else if (!channel.isShutdown()) {

@@ -90,6 +90,8 @@ final class RootPool implements AutoCloseable {
         Root selected = candidates.remove(random.nextInt(candidates.size()));
         if (!candidates.isEmpty()) {
             Root other = candidates.get(random.nextInt(candidates.size()));
+            selected.initializeLatency(other);
+            other.initializeLatency(selected);
             double cost = selected.computeCost(other);
             if (random.nextDouble() * (cost + other.computeCost(selected)) < cost) {
                 selected = other;

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +45,31 @@ class RootPoolTest {
 
         assertThat(pool.selectConnection(used, false, MILLISECONDS.toNanos(timeoutMillis)) != null)
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void restartedRootStartsAtTheLatencyOfAnotherRoot() {
+        await().atMost(Duration.ofSeconds(60))
+                .until(() -> pool.getAvailableRoots().size() == 2);
+        RootConnection connection = pool.selectConnection(List.of(), true, Long.MAX_VALUE);
+        Root restarted = connection.getRoot();
+        Root other = pool.selectConnection(List.of(connection), false, Long.MAX_VALUE)
+                .getRoot();
+        other.recordLatency(MILLISECONDS.toNanos(10));
+        restarted.recordLatency(MILLISECONDS.toNanos(100));
+        restarted.recordAdmission(false);
+
+        FakeRoot server = restarted.getAddress().equals(first.getAddress()) ? first : second;
+        server.close();
+        await().atMost(Duration.ofSeconds(60)).until(connection::isUnreachable);
+        server.restart();
+        await().atMost(Duration.ofSeconds(60)).until(connection::isAvailable);
+        assertThat(restarted.computeCost(other)).isOne();
+        assertThat(restarted.isLikelyToAnswerWithin(MILLISECONDS.toNanos(50))).isTrue();
+
+        var _ = pool.selectConnection(List.of(), true, Long.MAX_VALUE);
+        restarted.recordLatency(MILLISECONDS.toNanos(50));
+        assertThat(restarted.computeCost(other)).isEqualTo(1.25 * 1.25);
     }
 
     private Root createRoot(InetSocketAddress address) {

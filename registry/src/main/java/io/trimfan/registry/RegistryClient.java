@@ -85,6 +85,11 @@ public final class RegistryClient implements AutoCloseable {
         return session.runOperation(znodes -> znodes.listChildren(RegistryPaths.ROOTS));
     }
 
+    /** Blocks until the records of the roots with a registry session are read. */
+    public List<RootRecord> listRoots() {
+        return session.runOperation(znodes -> new RecordReader(znodes).listRoots());
+    }
+
     public RegistrySession getSession() {
         return session;
     }

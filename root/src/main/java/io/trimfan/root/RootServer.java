@@ -1,9 +1,13 @@
 package io.trimfan.root;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Metrics;
@@ -11,11 +15,13 @@ import io.trimfan.node.NodeOptions;
 import io.trimfan.node.TlsFiles;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.root.api.ApiServer;
+import io.trimfan.root.api.RecentCandidates;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.engine.WorkerRuntime;
 import io.trimfan.root.featurelog.FeatureLog;
 import io.trimfan.root.featurelog.FeatureLogOptions;
+import io.trimfan.root.fetch.CachePreloader;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.root.warmup.RootWarmUp;
@@ -25,8 +31,11 @@ import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.NettyConnector;
 import io.trimfan.transport.netty.SenderPool;
 import io.trimfan.transport.netty.ZeroCopyConnector;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +51,11 @@ public final class RootServer implements AutoCloseable {
 
     /** Bounds how long a slow or paused leaf delays the start. */
     private static final Duration JOURNAL_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Bounds how long the preloading of the cache delays the start, after the warm-up that it overlaps. */
+    private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final int MAX_PRELOAD_PEER_COUNT = 3;
 
     private final NodeOptions node;
     private final CongestionControl congestionControl;
@@ -106,13 +120,24 @@ public final class RootServer implements AutoCloseable {
         registry.watchCluster(engine::updateClusterState);
         long feedDeadlineNanos =
                 System.nanoTime() + (store.subscribe(engine.getRowCache()) ? FEED_TIMEOUT.toNanos() : 0);
+        CachePreloader preloader = new CachePreloader(engine.getRowCache());
+        Thread preloadThread = Thread.ofPlatform()
+                .name("cache-preload")
+                .daemon()
+                .start(() -> {
+                    waitForFeed(feedDeadlineNanos);
+                    preloadCache(preloader);
+                });
         if (node.warmUp()) {
             RootWarmUp.warmUp(settings, settings.rowReuse().isEnabled(node.isLoopback()), engine, store, senders);
         }
         logger.info("Reading the registry at {}", node.registry());
-        while (!engine.isReady()
-                || (engine.getRowCache().getProvenFraction() < 1 && System.nanoTime() - feedDeadlineNanos < 0)) {
+        while (!engine.isReady()) {
             Thread.sleep(Duration.ofMillis(10));
+        }
+        waitForFeed(feedDeadlineNanos);
+        if (!preloadThread.join(PRELOAD_TIMEOUT)) {
+            preloader.cancelLoading();
         }
         logger.info("Reading what the leaves have cached");
         engine.readLeafJournals(JOURNAL_TIMEOUT).join();
@@ -131,6 +156,46 @@ public final class RootServer implements AutoCloseable {
         HostAndPort address = node.resolveAdvertisedAddress(server.getPort());
         registry.registerRoot(new RootRecord(node.id(), address.toString()));
         logger.info("Root {} is serving on {}", node.id(), address);
+    }
+
+    private void waitForFeed(long deadlineNanos) {
+        while (engine.getRowCache().getProvenFraction() < 1 && System.nanoTime() - deadlineNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+        }
+    }
+
+    /** Only IDs come from the peer, and the rows from the store, so no score depends on the peer's answer. */
+    private void preloadCache(CachePreloader preloader) {
+        for (RootRecord peer : Iterables.limit(listShuffledPeers(), MAX_PRELOAD_PEER_COUNT)) {
+            try {
+                Stopwatch stopwatch = Stopwatch.createStarted();
+                long[] ids = RecentCandidates.fetchIds(peer.address(), node.credentials());
+                if (ids.length > 0) {
+                    int rowCount = preloader.loadCandidates(ids);
+                    logger.info(
+                            "Preloaded {} of the {} recent candidates of root {} in {}",
+                            rowCount,
+                            ids.length,
+                            peer.rootId(),
+                            stopwatch);
+                    return;
+                }
+            } catch (IOException e) {
+                logger.info("Cannot list the recent candidates of root {}: {}", peer.rootId(), e.toString());
+            }
+        }
+    }
+
+    private List<RootRecord> listShuffledPeers() {
+        try {
+            List<RootRecord> peers = new ArrayList<>(registry.listRoots());
+            peers.removeIf(root -> root.rootId().equals(node.id()));
+            Collections.shuffle(peers);
+            return peers;
+        } catch (TrimfanException e) {
+            logger.info("Cannot list the roots, so the feature cache starts empty: {}", e.getMessage());
+            return List.of();
+        }
     }
 
     /** Answers the requests in progress, and stops. */

@@ -117,6 +117,11 @@ final class ConstantScoringService implements ScoringService {
     public void invalidateRows(Scope scope, long[] entityIds) {}
 
     @Override
+    public long[] listRecentCandidateIds(int maxCount) {
+        return new long[0];
+    }
+
+    @Override
     public boolean isReady() {
         return true;
     }

@@ -67,6 +67,12 @@ record OperatorRoutes(
                 () -> Overview.of(service.getStatus(), traffic.summarizeTraffic(), service.getCanaryReports()));
         addJsonRoute(builder, "/v1/inline-features", () -> inlineFeatures.listNames(System.nanoTime()));
         addJsonRoute(builder, "/v1/canaries", this::listCanaryReports);
+        addAuthorizedRoute(
+                builder,
+                RecentCandidates.PATH,
+                Role.NODE,
+                MediaType.OCTET_STREAM,
+                () -> RecentCandidates.encodeIds(service));
         addPageAsset(builder, "/", "status.html", MediaType.HTML_UTF_8);
         addPageAsset(builder, "/status.css", "status.css", MediaType.CSS_UTF_8);
         for (String script : List.of("status.js", "elements.js", "tiles.js", "models.js", "rollouts.js")) {
@@ -82,12 +88,17 @@ record OperatorRoutes(
     }
 
     private void addJsonRoute(ServerBuilder builder, String path, Supplier<Object> document) {
+        addAuthorizedRoute(builder, path, Role.SCORE, MediaType.JSON, () -> Json.toBytes(document.get()));
+    }
+
+    private void addAuthorizedRoute(
+            ServerBuilder builder, String path, Role role, MediaType type, Supplier<byte[]> body) {
         builder.route().get(path).build((context, request) -> {
-            ApiError refusal = authorizer.findRefusal(request.headers(), Role.SCORE);
+            ApiError refusal = authorizer.findRefusal(request.headers(), role);
             if (refusal != null) {
                 return JsonCodec.INSTANCE.encodeError(refusal);
             }
-            return renderResponse(context, MediaType.JSON, () -> HttpData.wrap(Json.toBytes(document.get())));
+            return renderResponse(context, type, () -> HttpData.wrap(body.get()));
         });
     }
 

@@ -197,6 +197,11 @@ public final class ScoringEngine implements ScoringService {
     }
 
     @Override
+    public long[] listRecentCandidateIds(int maxCount) {
+        return context.rowCache().listRecentCandidateIds(maxCount);
+    }
+
+    @Override
     public boolean isReady() {
         return workers.stream().allMatch(worker -> worker.connections().isConnected());
     }

@@ -92,6 +92,16 @@ public final class RowCache implements ChangeListener {
         return lookup;
     }
 
+    /** Returns the IDs of up to {@code maxCount} cached candidates, most recently used first. Scans the whole index. */
+    public long[] listRecentCandidateIds(int maxCount) {
+        return candidates.getTable().listRecentIds(maxCount, scheduler.getNanoTime());
+    }
+
+    /** Returns the capacity for the values of candidates. */
+    public long getCandidateCapacityBytes() {
+        return candidates.getTable().getValueCapacityBytes();
+    }
+
     /** Unlike {@link #onChanges}, takes effect for the very next lookup. */
     public void invalidateRows(Scope scope, long[] ids) {
         getCache(scope).invalidateRows(ids);

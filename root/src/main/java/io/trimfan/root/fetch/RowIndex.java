@@ -1,11 +1,14 @@
 package io.trimfan.root.fetch;
 
+import com.google.common.collect.Comparators;
 import io.trimfan.core.Prefetch;
 import io.trimfan.root.fetch.CacheEntry.State;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.concurrent.locks.StampedLock;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,6 +202,18 @@ final class RowIndex {
         int slackTickCount = 256;
         long tickCount = (toTick(nowNanos) + slackTickCount - words[getWordIndex(position) + USE]) & TICK_MASK;
         return Math.max(0, tickCount - slackTickCount) << TICK_SHIFT;
+    }
+
+    /** Returns up to {@code maxCount} IDs, most recently used first. Takes no lock, so a concurrent write can replace an ID. */
+    long[] listRecentIds(int maxCount, long nowNanos) {
+        return IntStream.range(0, bucketCount * WAY_COUNT)
+                .filter(position -> !isEmpty(position))
+                .mapToLong(position -> (getIdleNanos(position, nowNanos) >>> TICK_SHIFT << Integer.SIZE) | position)
+                .boxed()
+                .collect(Comparators.least(maxCount, Comparator.<Long>naturalOrder()))
+                .stream()
+                .mapToLong(sortKey -> ids[PADDING + sortKey.intValue()])
+                .toArray();
     }
 
     /** A new entry counts as used at {@code nowNanos}. An existing one keeps its time of use. */

@@ -76,6 +76,14 @@ final class RowTable {
         return entries;
     }
 
+    long[] listRecentIds(int maxCount, long nowNanos) {
+        return index.listRecentIds(maxCount, nowNanos);
+    }
+
+    long getValueCapacityBytes() {
+        return ringCapacityBytes;
+    }
+
     synchronized void putEntry(long id, int shard, CacheEntry entry, long nowNanos) {
         if (storage.shapes.getCount() == RowIndex.MAX_SHAPE_INDEX || storage.ring.getSequence() == Integer.MAX_VALUE) {
             index.clear();

@@ -93,6 +93,10 @@ final class ScopeCache {
         return lookup;
     }
 
+    RowTable getTable() {
+        return table;
+    }
+
     void invalidateRows(long[] ids) {
         loader.invalidateRows(ids);
     }

@@ -32,6 +32,9 @@ public interface ScoringService {
     /** Drops cached rows after a write or deletion through this root. */
     void invalidateRows(Scope scope, long[] entityIds);
 
+    /** Returns the IDs of up to {@code maxCount} cached candidates, most recently used first. Too slow for an event loop. */
+    long[] listRecentCandidateIds(int maxCount);
+
     boolean isReady();
 
     RootStatus getStatus();

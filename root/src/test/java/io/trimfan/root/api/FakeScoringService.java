@@ -143,6 +143,11 @@ public final class FakeScoringService implements ScoringService {
     }
 
     @Override
+    public long[] listRecentCandidateIds(int maxCount) {
+        return new long[] {7, Long.MIN_VALUE, 3};
+    }
+
+    @Override
     public boolean isReady() {
         return ready;
     }

@@ -30,6 +30,7 @@ import io.trimfan.node.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -67,6 +68,32 @@ class SecurityTest {
                             .statusCode())
                     .isEqualTo(200);
             assertThat(api.fetchPath("/health/ready").statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void recentCandidatesRequireTheNodeToken() throws IOException {
+        Credentials credentials = Credentials.generate(null);
+        try (ApiFixture api = new ApiFixture(directory, credentials)) {
+            String address = "127.0.0.1:" + api.server.getPort();
+            assertError(api.fetchPath(RecentCandidates.PATH), 401, "UNAUTHENTICATED", "node token");
+            assertThatThrownBy(() -> RecentCandidates.fetchIds(address, Credentials.generate(null)))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("status 401");
+            assertThat(RecentCandidates.fetchIds(address, credentials.selectRoles(Role.NODE)))
+                    .containsExactly(7, Long.MIN_VALUE, 3);
+        }
+    }
+
+    @Test
+    void recentCandidatesAreFetchedOnlyFromTrustedRoot() throws Exception {
+        Credentials credentials = Credentials.generate(createTlsFiles("server"));
+        Credentials otherCredentials = Credentials.generate(createTlsFiles("other"));
+        try (ApiFixture api = new ApiFixture(directory, credentials)) {
+            String address = "127.0.0.1:" + api.server.getPort();
+            assertThat(RecentCandidates.fetchIds(address, credentials)).hasSize(3);
+            assertThatThrownBy(() -> RecentCandidates.fetchIds(address, otherCredentials))
+                    .isInstanceOf(SSLException.class);
         }
     }
 
