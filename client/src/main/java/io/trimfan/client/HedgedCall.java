@@ -204,13 +204,13 @@ final class HedgedCall<Q, R> {
     private void acceptReply(Attempt winner, Reply<R> reply) {
         long now = System.nanoTime();
         Root root = winner.connection.getRoot();
-        root.recordLatency(now - winner.startNanos);
+        root.recordLatency(now - winner.startNanos, deadlineNanos);
         policy.recordLatency(now - winner.startNanos);
         degradedResponses.keySet().forEach(Root::addStrike);
         root.clearStrikes();
         for (Attempt loser : listOpenAttempts()) {
             if (loser.startNanos - winner.startNanos < 0) {
-                loser.connection.getRoot().recordLatency(now - loser.startNanos);
+                loser.connection.getRoot().recordLatency(now - loser.startNanos, deadlineNanos);
             }
         }
         result.complete(reply);

@@ -9,16 +9,11 @@ final class LatencyEstimate {
     private long deviationNanos;
 
     synchronized void addSample(long latencyNanos) {
-        initializeMean(latencyNanos);
+        if (meanNanos == 0) {
+            meanNanos = latencyNanos;
+        }
         deviationNanos += (Math.abs(latencyNanos - meanNanos) - deviationNanos) / SMOOTHING_DIVISOR;
         meanNanos += (latencyNanos - meanNanos) / SMOOTHING_DIVISOR;
-    }
-
-    /** Sets the mean, unless there is one. */
-    synchronized void initializeMean(long initialNanos) {
-        if (meanNanos == 0) {
-            meanNanos = initialNanos;
-        }
     }
 
     synchronized void clearSamples() {

@@ -19,6 +19,11 @@ final class Root {
     // Bounded, so that a root that was very slow once gets enough requests to correct its estimate.
     private static final double MAX_LATENCY_RATIO = 5;
 
+    // A new root is slower until traffic has compiled its code. Meanwhile, a quarter of the deadline does not count as
+    // slow.
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(30);
+    private static final int WARM_UP_DEADLINE_DIVISOR = 4;
+
     // The share of refusals is averaged over about this many calls.
     private static final int REFUSAL_WINDOW = 64;
     // A root that refuses has few open calls. Refusing 1 call in 16 doubles its cost.
@@ -32,6 +37,8 @@ final class Root {
     private final LatencyEstimate balancingLatency = new LatencyEstimate();
     private final AtomicInteger strikeCount = new AtomicInteger();
     private volatile double refusalShare;
+    private volatile long warmUpEndNanos = System.nanoTime();
+    private volatile long warmUpLatencyLimitNanos;
     private volatile long ejectionEndNanos = System.nanoTime();
 
     Root(InetSocketAddress address, int connectionCount, Function<Root, RootConnection> connectionFactory) {
@@ -77,6 +84,9 @@ final class Root {
         }
         cost *= 1 + REFUSAL_COST_FACTOR * refusalShare;
         long otherNanos = other.balancingLatency.getMeanNanos();
+        if (otherNanos != 0 && System.nanoTime() - warmUpEndNanos < 0) {
+            otherNanos = Math.max(otherNanos, warmUpLatencyLimitNanos);
+        }
         double latencyRatio = otherNanos == 0
                 ? 1
                 : Math.clamp((double) balancingLatency.getMeanNanos() / otherNanos, 1, MAX_LATENCY_RATIO);
@@ -84,16 +94,12 @@ final class Root {
         return cost * latencyRatio * latencyRatio;
     }
 
-    /** Starts a root without samples at the latency of {@code other}, so that one slow first response does not set its share. */
-    void initializeLatency(Root other) {
-        balancingLatency.initializeMean(other.balancingLatency.getMeanNanos());
-    }
-
-    /** Discards the latencies and refusals from before an outage, which probably describe another process. */
-    synchronized void resetEstimates() {
+    /** Records that this root has joined or returned. Earlier latencies and refusals probably describe another process. */
+    synchronized void recordStart() {
         latency.clearSamples();
         balancingLatency.clearSamples();
         refusalShare = 0;
+        warmUpEndNanos = System.nanoTime() + WARM_UP_DURATION.toNanos();
     }
 
     synchronized void recordAdmission(boolean admitted) {
@@ -110,7 +116,8 @@ final class Root {
         return latency.getUpperBoundNanos(/* deviationFactor= */ 1) < timeoutNanos;
     }
 
-    void recordLatency(long latencyNanos) {
+    void recordLatency(long latencyNanos, long deadlineNanos) {
+        warmUpLatencyLimitNanos = deadlineNanos / WARM_UP_DEADLINE_DIVISOR;
         latency.addSample(latencyNanos);
         balancingLatency.addSample(latencyNanos);
     }

@@ -196,7 +196,7 @@ final class RootConnection {
         unreachable = code != Status.Code.OK && code != Status.Code.UNIMPLEMENTED;
         if (!unreachable) {
             if (!wasRootReachable) {
-                root.resetEstimates();
+                root.recordStart();
             }
             lastResponseNanos = System.nanoTime();
             ejected.set(false);

@@ -90,8 +90,6 @@ final class RootPool implements AutoCloseable {
         Root selected = candidates.remove(random.nextInt(candidates.size()));
         if (!candidates.isEmpty()) {
             Root other = candidates.get(random.nextInt(candidates.size()));
-            selected.initializeLatency(other);
-            other.initializeLatency(selected);
             double cost = selected.computeCost(other);
             if (random.nextDouble() * (cost + other.computeCost(selected)) < cost) {
                 selected = other;
@@ -117,7 +115,13 @@ final class RootPool implements AutoCloseable {
         List<Root> current = new ArrayList<>();
         for (InetSocketAddress address : addresses) {
             Root root = previous.remove(address);
-            current.add(root == null ? rootFactory.apply(address) : root);
+            if (root == null) {
+                root = rootFactory.apply(address);
+                if (!roots.isEmpty()) {
+                    root.recordStart();
+                }
+            }
+            current.add(root);
         }
         roots = List.copyOf(current);
         previous.values().forEach(root -> root.getConnections().forEach(RootConnection::drain));

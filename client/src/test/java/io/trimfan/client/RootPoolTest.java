@@ -18,6 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RootPoolTest {
+    private static final long DEADLINE_NANOS = MILLISECONDS.toNanos(120);
+
     @AutoClose
     private final FakeRoot first = new FakeRoot("first");
 
@@ -41,22 +43,22 @@ class RootPoolTest {
         new SplittableRandom(1)
                 .longs(200, minMillis, maxMillis)
                 .map(MILLISECONDS::toNanos)
-                .forEach(other::recordLatency);
+                .forEach(latencyNanos -> other.recordLatency(latencyNanos, DEADLINE_NANOS));
 
         assertThat(pool.selectConnection(used, false, MILLISECONDS.toNanos(timeoutMillis)) != null)
                 .isEqualTo(expected);
     }
 
     @Test
-    void restartedRootStartsAtTheLatencyOfAnotherRoot() {
+    void restartResetsLatencyAndRefusalEstimates() {
         await().atMost(Duration.ofSeconds(60))
                 .until(() -> pool.getAvailableRoots().size() == 2);
         RootConnection connection = pool.selectConnection(List.of(), true, Long.MAX_VALUE);
         Root restarted = connection.getRoot();
         Root other = pool.selectConnection(List.of(connection), false, Long.MAX_VALUE)
                 .getRoot();
-        other.recordLatency(MILLISECONDS.toNanos(10));
-        restarted.recordLatency(MILLISECONDS.toNanos(100));
+        other.recordLatency(MILLISECONDS.toNanos(10), DEADLINE_NANOS);
+        restarted.recordLatency(MILLISECONDS.toNanos(100), DEADLINE_NANOS);
         restarted.recordAdmission(false);
 
         FakeRoot server = restarted.getAddress().equals(first.getAddress()) ? first : second;
@@ -66,10 +68,6 @@ class RootPoolTest {
         await().atMost(Duration.ofSeconds(60)).until(connection::isAvailable);
         assertThat(restarted.computeCost(other)).isOne();
         assertThat(restarted.isLikelyToAnswerWithin(MILLISECONDS.toNanos(50))).isTrue();
-
-        var _ = pool.selectConnection(List.of(), true, Long.MAX_VALUE);
-        restarted.recordLatency(MILLISECONDS.toNanos(50));
-        assertThat(restarted.computeCost(other)).isEqualTo(1.25 * 1.25);
     }
 
     private Root createRoot(InetSocketAddress address) {

@@ -8,15 +8,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RootTest {
+    private static final long DEADLINE_NANOS = MILLISECONDS.toNanos(120);
+
     @ParameterizedTest
     @CsvSource({"10, 1", "20, 1", "40, 4", "100, 25", "5000, 25"})
     void costGrowsWithTheSquareOfTheLatencyUpToALimit(int latencyMillis, double expectedCost) {
         assertThat(createRoot(latencyMillis).computeCost(createRoot(20))).isEqualTo(expectedCost);
     }
 
+    @ParameterizedTest
+    @CsvSource({"30, 5, 1", "60, 5, 4", "80, 40, 4"})
+    void newRootIsSlowOnlyAboveQuarterOfTheDeadline(int latencyMillis, int otherMillis, double expectedCost) {
+        Root root = createRoot(5000);
+        root.recordStart();
+        root.recordLatency(MILLISECONDS.toNanos(latencyMillis), DEADLINE_NANOS);
+        assertThat(root.computeCost(createRoot(otherMillis))).isEqualTo(expectedCost);
+    }
+
     private static Root createRoot(int latencyMillis) {
         Root root = new Root(InetSocketAddress.createUnresolved("root", 1), /* connectionCount= */ 0, _ -> null);
-        root.recordLatency(MILLISECONDS.toNanos(latencyMillis));
+        root.recordLatency(MILLISECONDS.toNanos(latencyMillis), DEADLINE_NANOS);
         return root;
     }
 }
