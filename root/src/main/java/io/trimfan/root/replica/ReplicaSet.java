@@ -209,8 +209,7 @@ public final class ReplicaSet {
 
     /** The latency is squared, so that a quick replica with a few pending requests still beats an idle slow one. */
     private double computeCost(LeafConnection connection, boolean isCold, long nowNanos) {
-        // A cold leaf gets few calls, so its latency does not show a backlog on the link, which its frames would add
-        // to.
+        // A cold leaf gets few calls, so its latency does not show a backlog on the link that it would add to.
         double latencyNanos =
                 (double) Math.max(estimateLatencyNanos(connection, nowNanos), isCold ? linkLatencyNanos : 0);
         return (isCold ? SLOW_START_COST_FACTOR : 1)

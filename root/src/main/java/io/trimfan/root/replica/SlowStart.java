@@ -15,8 +15,7 @@ public final class SlowStart {
     static final long MAX_DURATION_NANOS = SECONDS.toNanos(120);
 
     // An excess is a leaf's extra bytes over its bytes with a warm cache. Under load it doubles, because a request that
-    // does not
-    // avoid a cold leaf then prefers it to the busier replica.
+    // does not avoid a cold leaf then prefers it to the busier replica.
     private static final double MAX_LEAF_EXCESS = 2;
     private static final double MAX_MEAN_EXCESS = 0.1;
 
