@@ -95,7 +95,7 @@ Neither gain of a tenth was built.
 The cause of those two requests was not found. A stalled shard leaves a request only a third of its time, which is too little to start again if a
 leaf then lacks a row.
 
-## A new root does not take its full share at once
+## A new root's share
 
 On the cluster of the measurements above, one of the two roots was restarted under 400 requests per second, twice. No request was lost, and the worst
 second's p99 was 54 ms. But the client gave the new root 6 to 8% of the requests in its first second, 26 to 28% in its fifth, and 38 to 39% in its tenth.
@@ -105,4 +105,28 @@ The driver causes part of that: against warm roots it completed 88 and 94%, with
 late fetches, and refused 68, 70 and 315 requests. The losses ended after 2, 3 and 6 s.
 
 A new root must read every candidate of its first requests. It could read the popular rows before it reports ready, but only another root knows their
-IDs. That was not built.
+IDs. So it now asks a peer for them, and reads the rows from the store during its warm-up: 82,500 rows, where a cache of 256 MB stops it, in 2.1 to 3.1 s.
+An older peer answers 404, and the root starts with an empty cache.
+
+The guess was that this, and resetting the client's estimates of a root that returns, would give it its share. That was wrong. The client squares
+the ratio of two roots' latencies, even when both are far below the deadline, and a new root stayed slower, probably because it is still compiling.
+So for 30 s after a root joins or returns, the client compares its latency with at least a quarter of the deadline. A permanent floor was not
+tried, since [the square](hedge-policy.md) was chosen at such latencies too.
+
+These are restarts of one root on the same kind of cluster, at 400 requests per second and a load average of 21 to 142. A full share is 50%.
+Every response was complete and correct, and the worst second's p99 was 45 to 65 ms with any build.
+
+| Build | Runs | Share in second 1, % | 2 | 5 | 10 | Cache misses in second 1, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 980367b9 | 3 | 6-8 | 10-17 | 24-30 | 37-39 | 63-79 |
+| Preloading, and an estimate that starts at the other root's | 2; one ended after 4 s | 11-13 | 18-28 | 33 | 42 | 24-25 |
+| The reset and the floor, without preloading | 1 | 24 | 42 | 48 | 46 | 47 |
+| **Preloading, the reset and the floor** | 3 | 22-31 | 39-45 | 44-52 | 45-48 | 21-23 |
+
+Second 1 includes the client's reconnection, which it attempts every 250 ms. Starting at the other root's estimate was dropped: a root that only refuses
+never corrects it, which failed a test.
+
+Both roots were also restarted before a new driver began at that rate, twice per build. With preloading, 0 and 4 fetches were late and 0 and 14 requests
+were refused. Without it, 4 and 1 were late, and 56 and 26 refused. All four runs completed only 90 to 93%, mostly because of the driver's own first second.
+`cluster restart`, which includes the drain, took 14.1 to 17.2 s with preloading and 12.9 to 14.1 s without, while the machine's load varied.
+Nothing here was measured on separate machines, where a miss costs more.
