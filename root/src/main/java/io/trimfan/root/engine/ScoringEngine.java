@@ -30,7 +30,6 @@ import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.ScoringService;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -140,40 +139,14 @@ public final class ScoringEngine implements ScoringService {
 
     @Override
     public CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit) {
-        RequestPermit requestPermit = (RequestPermit) permit;
-        Worker worker = assignWorker(requestPermit.hasLargeRows(query, getCatalog()) ? listLastWorkers() : workers);
-        ScoringRequest request = new ScoringRequest(context, worker, query, requestPermit);
+        ScoringRequest request = new ScoringRequest(context, workers, query, (RequestPermit) permit);
         request.submit();
         return request.getResult().whenComplete((_, failure) -> {
             if (failure instanceof TrimfanException error && error.getCode() == Code.RESOURCE_EXHAUSTED) {
                 context.metrics().recordRefusal();
             }
-            worker.load().removeRequest();
+            request.releaseWorker();
         });
-    }
-
-    /** Returns the workers that fill last. A large request occupies its worker and the worker's connections for a long time. */
-    private List<Worker> listLastWorkers() {
-        return workers.subList(workers.size() / 2, workers.size());
-    }
-
-    private static Worker assignWorker(List<Worker> workers) {
-        long nowNanos = workers.getFirst().scheduler().getNanoTime();
-        // A lost packet stalls one worker's connection to a leaf, and not those of the others.
-        int minStalledCount = Integer.MAX_VALUE;
-        for (Worker worker : workers) {
-            minStalledCount = Math.min(minStalledCount, worker.connections().getStalledPartitionCount());
-        }
-        for (Worker worker : workers) {
-            if (worker.connections().getStalledPartitionCount() <= minStalledCount
-                    && worker.load().tryAddRequest(nowNanos)) {
-                return worker;
-            }
-        }
-        Worker worker = Collections.min(
-                workers, Comparator.comparingInt(each -> each.load().getRequestCount()));
-        worker.load().addRequest(nowNanos);
-        return worker;
     }
 
     @Override

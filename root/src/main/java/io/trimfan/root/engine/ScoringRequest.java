@@ -30,7 +30,7 @@ final class ScoringRequest implements FanOut.Listener {
     private static final int MAX_RESTART_COUNT = 3;
 
     private final EngineContext context;
-    private final Worker worker;
+    private final List<Worker> workers;
     private final ScoreQuery query;
     private final RequestPermit permit;
     private final long timeoutNanos;
@@ -38,6 +38,7 @@ final class ScoringRequest implements FanOut.Listener {
     private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
     private final Set<String> avoidedLeafIds = new HashSet<>();
     private final Set<String> routedPartitions = new HashSet<>();
+    private WorkerAssignment assignment;
     private List<PartitionTarget> targets = List.of();
     private long requestId;
     private long replicaSeed;
@@ -46,14 +47,21 @@ final class ScoringRequest implements FanOut.Listener {
     private @Nullable String fetchError;
     private int restartCount;
 
-    ScoringRequest(EngineContext context, Worker worker, ScoreQuery query, RequestPermit permit) {
+    ScoringRequest(EngineContext context, List<Worker> workers, ScoreQuery query, RequestPermit permit) {
         this.context = context;
-        this.worker = worker;
+        this.workers = workers;
         this.query = query;
         this.permit = permit;
         timeoutNanos = query.timeout().toNanos();
         responseDueNanos =
                 permit.getAdmissionNanos() + timeoutNanos - Math.min(timeoutNanos / MARGIN_DIVISOR, MAX_MARGIN_NANOS);
+        assignment = WorkerAssignment.assignWorker(
+                workers, permit.hasLargeRows(query, context.view().getCatalog()));
+    }
+
+    /** Call once, after the result is complete. */
+    void releaseWorker() {
+        assignment.release();
     }
 
     CompletableFuture<ScoreResult> getResult() {
@@ -66,21 +74,23 @@ final class ScoringRequest implements FanOut.Listener {
             targets = PartitionTarget.resolveTargets(query, context.view().getTopology());
             permit.start(query, targets.size(), context.view().getCatalog());
             long submitNanos = getNanoTime();
-            worker.scheduler()
-                    .execute(() ->
-                            worker.steps().addFirstStep(responseDueNanos, () -> runStep(() -> start(submitNanos))));
+            getWorker()
+                    .scheduler()
+                    .execute(() -> getWorker()
+                            .steps()
+                            .addFirstStep(responseDueNanos, () -> runStep(() -> start(submitNanos))));
         });
     }
 
     private void start(long submitNanos) {
         context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
         permit.recordWorkerWait(getNanoTime() - submitNanos);
-        requestId = worker.random().nextLong();
+        requestId = getWorker().random().nextLong();
         targets = PartitionTarget.addCanaries(
                 targets,
                 context.view().getCanaries().assignRequest(query.userId(), requestId),
                 context.view().getTopology());
-        replicaSeed = worker.batcher().drawReplicaSeed();
+        replicaSeed = getWorker().batcher().drawReplicaSeed();
         fetchNanos = getNanoTime();
         selectAvoidedLeaves();
         fetchSnapshot();
@@ -88,19 +98,21 @@ final class ScoringRequest implements FanOut.Listener {
 
     /** One draw applies to all partitions, so that few requests fetch the values that any cold leaf lacks. */
     private void selectAvoidedLeaves() {
-        double minShare = worker.connections().drawMinShare();
+        double minShare = getWorker().connections().drawMinShare();
         for (PartitionTarget target : targets) {
             // The user's version may be on no other replica.
             if (target.getUserVersion() == null) {
-                avoidedLeafIds.addAll(
-                        worker.connections().getReplicaSet(target.partition()).findColdLeafIds(minShare, fetchNanos));
+                avoidedLeafIds.addAll(getWorker()
+                        .connections()
+                        .getReplicaSet(target.partition())
+                        .findColdLeafIds(minShare, fetchNanos));
             }
         }
     }
 
     /** The fan-out selects again with the same seed, so it differs only if the load or health of a leaf changes during the fetch. */
     private TransferPolicy.Route selectRoute(PartitionTarget target, long nowNanos) {
-        ReplicaSet replicas = worker.connections().getReplicaSet(target.partition());
+        ReplicaSet replicas = getWorker().connections().getReplicaSet(target.partition());
         return new TransferPolicy.Route(
                 target,
                 target.selectConnection(replicas, _ -> true, avoidedLeafIds, replicaSeed, nowNanos),
@@ -132,36 +144,51 @@ final class ScoringRequest implements FanOut.Listener {
         var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
         long maxWaitNanos = (responseDueNanos - startNanos) * 2 / 3;
-        worker.runWhenDone(
-                fetch,
-                maxWaitNanos,
-                responseDueNanos,
-                () -> runStep(() -> {
-                    long elapsedNanos = getNanoTime() - startNanos;
-                    context.metrics().recordStage(Stage.FETCH, elapsedNanos);
-                    permit.recordWorkerWait(elapsedNanos - maxWaitNanos);
-                    FetchedRows userRows = user.collectRows();
-                    FetchedRows candidateRows = candidates.collectRows();
-                    if (!userRows.failedIndexes().isEmpty()) {
-                        fetchError = user.describeFailure();
-                    } else if (!candidateRows.failedIndexes().isEmpty()) {
-                        fetchError = candidates.describeFailure();
-                    }
-                    permit.reserveRows(userRows, candidateRows);
-                    if (restartCount == 0) {
-                        permit.acquireLink();
-                    }
-                    if (permit.hasLargeRows(query, context.view().getCatalog())) {
-                        worker.load().markBusy(responseDueNanos);
-                    }
-                    startFanOut(userRows, candidateRows, groups);
-                }));
+        getWorker()
+                .runWhenDone(
+                        fetch,
+                        maxWaitNanos,
+                        responseDueNanos,
+                        () -> runStep(() -> {
+                            long elapsedNanos = getNanoTime() - startNanos;
+                            context.metrics().recordStage(Stage.FETCH, elapsedNanos);
+                            permit.recordWorkerWait(elapsedNanos - maxWaitNanos);
+                            FetchedRows userRows = user.collectRows();
+                            FetchedRows candidateRows = candidates.collectRows();
+                            if (!userRows.failedIndexes().isEmpty()) {
+                                fetchError = user.describeFailure();
+                            } else if (!candidateRows.failedIndexes().isEmpty()) {
+                                fetchError = candidates.describeFailure();
+                            }
+                            permit.reserveRows(userRows, candidateRows);
+                            if (restartCount == 0) {
+                                permit.acquireLink();
+                            }
+                            runOnMatchingWorker(() -> startFanOut(userRows, candidateRows, groups));
+                        }));
+    }
+
+    /** Reassigns the request if its fetch has disproved the estimate of its row size. */
+    private void runOnMatchingWorker(Runnable step) {
+        boolean hasLargeRows = permit.hasLargeRows(query, context.view().getCatalog());
+        if (hasLargeRows == assignment.hasLargeRows()) {
+            step.run();
+            return;
+        }
+        assignment.release();
+        assignment = WorkerAssignment.assignWorker(workers, hasLargeRows);
+        submitContinuation(step);
+    }
+
+    private void submitContinuation(Runnable step) {
+        StepQueue steps = getWorker().steps();
+        getWorker().scheduler().execute(() -> steps.addContinuation(responseDueNanos, () -> runStep(step)));
     }
 
     private void startFanOut(FetchedRows user, FetchedRows candidates, RequiredGroups groups) {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
-        worker.batcher().addMember(() -> {
+        getWorker().batcher().addMember(() -> {
             input = new FanOutInput(
                     requestId,
                     groups,
@@ -171,7 +198,7 @@ final class ScoringRequest implements FanOut.Listener {
                     replicaSeed,
                     avoidedLeafIds,
                     routedPartitions);
-            return new FanOut(context, worker, input, snapshot, this).planSends(targets);
+            return new FanOut(context, getWorker(), input, snapshot, this).planSends(targets);
         });
     }
 
@@ -182,8 +209,7 @@ final class ScoringRequest implements FanOut.Listener {
             return false;
         }
         restartCount++;
-        worker.scheduler()
-                .execute(() -> worker.steps().addContinuation(responseDueNanos, () -> runStep(this::fetchSnapshot)));
+        submitContinuation(this::fetchSnapshot);
         return true;
     }
 
@@ -197,10 +223,10 @@ final class ScoringRequest implements FanOut.Listener {
         if (targets.stream().anyMatch(PartitionTarget::needsShadow)) {
             ShadowRequest shadow = new ShadowRequest(
                     context,
-                    worker,
+                    getWorker(),
                     targets.stream().filter(PartitionTarget::needsShadow).toList());
             // A separate task, so that the response is written first.
-            worker.scheduler().schedule(0, () -> shadow.start(requireNonNull(input), scoreResult, latencyNanos));
+            getWorker().scheduler().schedule(0, () -> shadow.start(requireNonNull(input), scoreResult, latencyNanos));
         }
     }
 
@@ -218,7 +244,11 @@ final class ScoringRequest implements FanOut.Listener {
         }
     }
 
+    private Worker getWorker() {
+        return assignment.worker();
+    }
+
     private long getNanoTime() {
-        return worker.scheduler().getNanoTime();
+        return getWorker().scheduler().getNanoTime();
     }
 }

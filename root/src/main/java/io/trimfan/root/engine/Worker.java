@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /**
- * One thread with its own leaf connections and scratch memory. A request stays on its worker from the fetch to the
- * result, so the request path takes no locks.
+ * One thread with its own leaf connections and scratch memory. A request is on one worker at a
+ * time, so the request path takes no locks.
  *
  * @param load the only part that other threads access
  */

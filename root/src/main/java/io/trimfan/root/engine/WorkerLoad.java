@@ -3,12 +3,16 @@ package io.trimfan.root.engine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.Comparator;
 
 /**
  * Whether a worker has time for another request. A root fills its workers in order, because a few busy connections have a shorter
  * tail and fewer packets than many idle ones. Thread-safe. See journal/leaf-messages.md.
  */
 final class WorkerLoad {
+    static final Comparator<WorkerLoad> LEAST_LOADED_FIRST =
+            Comparator.comparing(WorkerLoad::hasLargeRows).thenComparingInt(WorkerLoad::getRequestCount);
+
     /** More requests wait for slow leaves or stalled connections, and another worker has other connections. */
     private static final int MAX_REQUEST_COUNT = 6;
 
@@ -30,6 +34,9 @@ final class WorkerLoad {
     private int requestCount;
 
     @GuardedBy("this")
+    private int largeRequestCount;
+
+    @GuardedBy("this")
     private long meanSendNanos;
 
     @GuardedBy("this")
@@ -45,7 +52,8 @@ final class WorkerLoad {
     /** Adds a request unless it would wait for the work of earlier ones. */
     synchronized boolean tryAddRequest(long nowNanos) {
         int maxRequestCount = meanFrameBytes > MAX_PACKED_FRAME_BYTES ? 1 : MAX_REQUEST_COUNT;
-        boolean available = requestCount == 0 || (requestCount < maxRequestCount && nowNanos - busyUntilNanos >= 0);
+        boolean available = requestCount == 0
+                || (!hasLargeRows() && requestCount < maxRequestCount && nowNanos - busyUntilNanos >= 0);
         if (available) {
             addRequest(nowNanos);
         }
@@ -57,9 +65,17 @@ final class WorkerLoad {
         busyUntilNanos = nowNanos + Math.max(MIN_WORK_NANOS, WORK_FACTOR * meanSendNanos);
     }
 
-    /** Sends new requests to other workers until {@code endNanos}, or until this one is idle. */
-    synchronized void markBusy(long endNanos) {
-        busyUntilNanos = endNanos;
+    /** Marks one added request as large, which sends new requests to other workers until {@link #removeLargeRows}. */
+    synchronized void addLargeRows() {
+        largeRequestCount++;
+    }
+
+    synchronized void removeLargeRows() {
+        largeRequestCount--;
+    }
+
+    private synchronized boolean hasLargeRows() {
+        return largeRequestCount > 0;
     }
 
     synchronized void removeRequest() {

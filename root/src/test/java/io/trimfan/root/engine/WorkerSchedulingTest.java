@@ -53,12 +53,26 @@ class WorkerSchedulingTest {
     void workerWithALargeRequestTakesNoOtherUntilItEnds() {
         WorkerLoad load = new WorkerLoad(0);
         load.addRequest(0);
-        load.markBusy(MILLISECONDS.toNanos(3000));
+        load.addLargeRows();
+        load.addRequest(0);
         assertThat(load.tryAddRequest(MILLISECONDS.toNanos(100))).isFalse();
 
+        load.removeLargeRows();
         load.removeRequest();
         assertThat(load.tryAddRequest(MILLISECONDS.toNanos(200))).isTrue();
         assertThat(load.tryAddRequest(MILLISECONDS.toNanos(210))).isTrue();
+    }
+
+    @Test
+    void oneLargeRequestIsMoreLoadThanManySmallOnes() {
+        WorkerLoad largeRowLoad = new WorkerLoad(0);
+        largeRowLoad.addRequest(0);
+        largeRowLoad.addLargeRows();
+        WorkerLoad smallRowLoad = new WorkerLoad(0);
+        LongStream.range(0, 10).forEach(smallRowLoad::addRequest);
+
+        assertThat(WorkerLoad.LEAST_LOADED_FIRST.compare(smallRowLoad, largeRowLoad))
+                .isNegative();
     }
 
     @Test
