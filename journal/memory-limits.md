@@ -52,5 +52,20 @@ One client asks 16 times a second for 900 rows of 64 KiB. Another asks 50 times 
 | Requests that are expected to be large take the last half of the lanes | 92% | Half came in the first second, before a connection had an estimate. |
 | A lane takes no new request once its fetch has returned large rows | 96, 97, 97% | Late, in several stages. |
 
+Later runs gave 90 to 96%, which looked like a regression from the rule that a worker with large frames takes one request at a time.
+That guess was wrong. Most failures came within a second of the first large fetch's end. Until then no connection has an estimate, so large
+requests collect on the first workers too, and then fill those workers' connections. Any added request also overwrote a worker's
+mark for large rows. A request is now reassigned if its fetch disproves the estimate, and a worker counts its large requests.
+The two changes were not measured separately.
+
+| Build | Complete on 4 reserved cores | On 26 shared cores |
+| --- | --- | --- |
+| An earlier build, without that rule or content keys | 87.8% | |
+| With both | 85.3% | 92.8% at a load average of 48 |
+| With that rule reverted | 84.8% | 95.8% at 48 |
+| With reassignment and the count | 99.7, 99.0, 96.9, 98.6, 99.0% | 96.1, 92.7, 96.4% at 127 to 261 |
+
+The large client pays for it: on 4 cores it completed 4 to 7 requests in the first three runs, against 9 before.
+
 A connection's first request still uses the root's last row size. With no estimate, a client that connects for every request could
 make the root fetch without a bound.
