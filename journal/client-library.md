@@ -61,3 +61,18 @@ of 80. One root was paused for 3 s at second 5, and one was killed at second 12 
 
 The restarted root was not ready before either run ended; `RootFailoverTest` covers its return. The Python example, at 100 requests per
 second, lost 21 to 33 calls in each of three pauses, and 2 when a root was killed.
+
+## Hedges when every root is slow
+
+On two roots with saturated links, the client hedged 9,066 of about 48,000 requests, and the roots answered 16% more requests than the driver made.
+The round trip was 15 to 24 ms, so health checks missed their 10 ms, and ordinary calls counted as stalled, with that cause's budget of 20%.
+With plain frames at 20 per second, the same rule hedged a tenth of the requests, and a leaf received 1.16 times the bytes that the benchmark expected.
+
+| Change | Result |
+| --- | --- |
+| A hedge goes only to a root whose mean latency plus one deviation fits into the remaining time | 2,380 hedges in about 84,000 requests, on another cluster with a similar median. |
+| ... plus two deviations | Not kept: it would leave a paused root's calls unhedged at a mean of 40 ms. |
+| ... judged by the estimate that balancing uses | Failed a test, because a degraded response counts there as a whole deadline. Each root now has two estimates. |
+| An unanswered health check only selects the budget, and every hedge needs an unusual latency | 238 and 289 hedges in about 84,000 requests, on quicker clusters; 114 in 35,000 around a twofold overload. Plain frames were not run again. |
+
+The cost is that a paused root's calls are lost when the usual latency is already close to the deadline. At a median of 25 ms, a pause of 4 s lost none.

@@ -486,3 +486,50 @@ costs double. Reading rows from RocksDB is half to three quarters of a serving n
   600 and nearly all at 800 per second. Replicas could switch a few seconds apart, or a leaf could derive the new rows from the old ones and ask
   only for the added features. Neither was built.
 - **Two roots are at their links' limit at 400 per second.** About 18 of a frame's 23 kB are user and pair values, which no cache removes.
+
+## Derived rows, content keys and the store's row cache
+
+Eight more clusters, each freshly started, with one store shard on 3 machines of 4 cores. Runs are cold, after 60 s of warm-up, and have the main job's
+rollouts unless noted. None had a wrong score, a silent partial response or a stale row. The roofline ran for 12 s before and after the first run; on
+clusters 6 and 7 only before. Two of the problems that remained above were solved meanwhile: [rollouts](derived-rows.md) and [backfills](backfill.md).
+
+| Cluster: roofline p50 / p99, late | Code | Roots × cores | Rate | Conditions | Complete | p50 / p99, ms | Main cause |
+| --- | --- | --- | ---: | --- | ---: | ---: | --- |
+| 6: 28 / 131, 6.5% | bc27953 | 2 × 8 | 400 | Hosts took 1 to 2 cores from each root and from two store nodes | 70.1% of 24,137 | 81 / 204 | Fetch |
+| | | | 400 | Warm, no rollouts | 97.9% of 14,367 | 33 / 142 | Root to client, leaf |
+| 7: over 380 / over 1,500, 92% | About 0cea143, without derived rows | 10 × 4 | 800 | Leaves on 20 machines of 3 cores | 94.9% of 61,014 | 40 / 271 | Leaf |
+| 8: 92 / 792, 24% | About 42d0d41 | 2 × 8 | 400 | The host took 3.2 cores from a root | 77.0% of 60,575 | 74 / 206 | Leaf, fetch |
+| | 03afeb0 | | 400 | Three Valkey shards without replicas | 59.6% of 24,137 | 64 / 125 | Refused |
+| | 89f60c4 and the limit below | | 500 | 10 s of warm-up | 92.7% of 48,188 | 51 / 152 | Fetch |
+| | | | 300 | Warm, `backfill.json` | 99.94% of 17,963 | 27 / 72 | Root to client |
+| | | | 300 | Warm, no rollouts, a root killed and restarted | 99.45% of 22,907 | 25 / 102 | The new root's queue |
+| 9 (B): 20 / 84, 2.1% | cf17340 | 2 × 8 | 400 | | 98.32% of 60,575 | 27 / 132 | Leaf, fetch; mostly outside rollouts |
+| | | | 400 | Warm, no rollouts, 150 subscribers, a slow store replica | 99.93% of 26,238 | 24 / 76 | Leaf, in one second |
+| | | | 400 | Warm, `mass-rollout.json` | 99.50% of 23,985 | 26 / 97 | Leaf, fetch |
+| 10 (A): 17 / 49, 0.09% | 980367b | 5 × 4 | 800 | | 99.85% of 61,014 | 27 / 89 | Leaf, fetch |
+| | | | 800 | Warm | **99.97% of 61,214** | 28 / 70 | |
+| | | | 640 | No rollouts, 16 faults (docs/capacity.md) | 99.75% of 111,419 | 25 / 79 | Leaf |
+| | | | 1,600 | No rollouts, 15 s between 640s | 95.5% in all | 44 / 157 | Leaf |
+| 11 (C): 13 / 35, 0% | f3eb29d | 2 × 8 | 400 | | **99.92% of 60,575** | 23 / 68 | Leaf |
+| 12 (D): 12 / 47, 0.04% | 2996646 | 2 × 8 | 400 | | **99.92% of 60,575** | 24 / 79 | Leaf, root to client |
+| | | | 300 | Warm, no rollouts; a root killed and restarted, then three leaf machines lost power | 100% of 17,883 | 20 / 48 | |
+
+The eighth ran `full-topology.json` on 4ea72b0 (docs/capacity.md). In its first canaries, user CPU time rose three to four times on the roots and leaves
+that were sampled. Both warm-ups have included a version switch since, and that run was not repeated.
+
+- **Fewer, fuller leaf machines were a wrong guess.** Busy machines pay less per message, so cluster 7 moved 20 cores from leaves to roots. But a contended
+  host gave some of those machines only about one core, and two such machines held both replicas of four partitions. The roofline collapsed there.
+- **A tighter link limit gained nothing.** On cluster 8, 21% of the responses were late and only 1% refused. So `LinkBacklog`'s limit was made to shrink, to as
+  little as 40%, while over 1 in 20 complete responses took two thirds of their timeout. The rule was switched every 6 s during one run at 500 per second.
+  It refused 3% of the requests, and completed 92.3% against 93.1% without it. It was not kept.
+- **Larger messages were inconclusive.** The roofline with 50 kB at half the rate used about a sixth less root CPU time than with 25 kB, in runs of 4 s whose
+  hosts varied by more than that.
+- **The client's hedges fed the overload,** and [are now limited](client-library.md#hedges-when-every-root-is-slow).
+- **The store's other work hardly shows.** On cluster 9, 150 subscribers reconnected at once, and the p99 of the next 5 s was 34 to 50 ms. One replica then
+  delayed everything by 40 ms for 20 s, which cost no response. The fetch took 4.8 / 22 ms over that run. On cluster 8, a row that changed 100 times per
+  second had no visible effect. While a new group was written at up to 40,000 rows per second, the median second's p99 was 57 ms, against 60 before; the worst was 129 ms.
+- **A restarted root was slow for 12 s** on cluster 8, and took a third of its share. With the leaves' journals and [a peer's popular rows](backfill.md) read
+  before readiness, it answered 61, 130 and 147 of its 150 requests per second in its first seconds on cluster 12. That start took 15 s instead of 8.
+  Without traffic, roots of 8 cores were ready after 8 to 12 s, and roots of 4 cores after 10 to 16 s.
+- **A leaf machine's power loss cost 218 responses in 2 s** on cluster 10, nearly all in its two partitions. A kill, a pause and two partitions of other leaf
+  machines cost none, and neither did four power losses on clusters 4 and 12. It was not traced.
