@@ -120,6 +120,10 @@ Real processes agree. `bench run` of the main job with 2 partitions of 2 replica
 1.1 ms at the median and 6.4 ms at p99, and no score was wrong or stale. The deadline was 2 s, because an attempt with 120 ms, on a
 machine with four runnable threads per core, refused three quarters of the requests, never became warm, and read 17%.
 
+Those figures predate the [content keys](backfill.md#the-leaves-keys), which made the index and the values smaller. A rerun with them, at 200 requests
+per second per leaf for 1 million posts and 1,500 for 10 million, ended at 1.5%, 11.7% and 21.6% in the table's first three rows, and at 3.9% and 22.8% in the
+first two with 10 million posts. The index of 3 GB now has only 8.8 million entries.
+
 The release 0.1 itself wrote and deleted rows in SQLite and Redis under a subscriber, which was told of each change and saw no gap.
 
 ## After Valkey Cluster

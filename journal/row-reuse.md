@@ -268,3 +268,31 @@ Choosing one leaf per partition before the fetch would fetch less still. It was 
 would then need a second round trip to the store, and the choice would be older by the fetch's duration. The cost is that a canary
 whose frames are plain makes every request for its partition fetch all values. It was
 [built later](backfill.md#which-values-a-request-fetches).
+
+## Commit f3eb29d on one machine
+
+[performance.md](../docs/performance.md#goodput) has the confirmed rates. These are all runs of the main job, in order, on an otherwise idle 32-vCPU machine.
+No answer was wrong. The last column is how long the virtual CPUs waited for the host's.
+
+| Run | Rates that failed, and % complete | Result | Wait, s |
+| --- | --- | --- | ---: |
+| `goodput --rate 1000` | 1,000: 48.3 and 63.6 | 958 | 137 |
+| `goodput --rate 800 --row-reuse on` | 800: 54.4 and 79.7; 766: 99.2 and 99.8 | 734 | 7 |
+| `run --rate 1000 --time-scale 0.3 --row-reuse off` | 1,000: 99.086 | p50 16.1 ms, p99 109 ms. CPU: leaves 12.1 ms, roots 8.9, store 2.2. | 13 |
+| The same with `--row-reuse on` | 1,000: 72.2 | p50 78 ms, p99 140 ms | 3 |
+| `goodput --rate 800 --row-reuse on` | 800: 62.3 and 99.6; 734: 98.8, then passed; confirmation at 766: 99.5 | 733 | 104 |
+| `goodput --rate 1000` | 1,000: 24.0 and 69.1; 958: 89.5; confirmation at 917: 97.7 | 878 | 27 |
+
+**Reuse costs the leaves 1.5 times as much as plain frames, each at its goodput; the goal was 1.3.** The roots take 5.8 and 7.0 ms against a goal of 4,
+and the goodput is 1.4 times the stock design's against a goal of 3. The goals for bytes, exchanges and the search's duration are met.
+
+The goodput of plain frames is 9 and 17% below the [earlier median](#the-default-on-one-machine) of 1,053, which was not run beside it. In both runs at 1,000 per
+second, the fetch caused nearly nine tenths of the incomplete responses. `auto` reserves a quarter of the root's cache for row reuse even where all frames are plain,
+and read 0.228 rows per candidate where `off` read 0.188. What that costs in goodput was not measured.
+
+The first comparison with 252ab9c failed, because the machine had no Valkey. The second had time for one pair per workload, and none for 40 distinct models.
+Its virtual CPUs waited 475 s in 442 s. The roots' CPU time was 15 to 19% higher in all three pairs.
+
+The figures that these replaced, beyond [those of 896f301](fused-scoring.md#the-main-benchmark-at-full-size): at its goodput, 0.1.0-SNAPSHOT took 21 ms of CPU per request in all
+processes with plain frames, and 32 to 34 ms with reuse, whose two faster runs sent 0.93 MB. No leaf received more than 1.1 times its required bytes with any of the four
+other workloads. 896f301 read 0.172 to 0.174 rows per candidate with reuse at 400 per second and 0.187 to 0.192 without at 1,000, and answered at least 99.99% of frames in one exchange.
