@@ -533,3 +533,6 @@ that were sampled. Both warm-ups have included a version switch since, and that 
   Without traffic, roots of 8 cores were ready after 8 to 12 s, and roots of 4 cores after 10 to 16 s.
 - **A leaf machine's power loss cost 218 responses in 2 s** on cluster 10, nearly all in its two partitions. A kill, a pause and two partitions of other leaf
   machines cost none, and neither did four power losses on clusters 4 and 12. It was not traced.
+- **The store check passed again** on cluster 9, with a0e5a35 and the main job's rows on one shard. In 330 s it had a power loss of one node and two of all,
+  three kinds of partition, an old disk while another node lagged and the third was dead, and an empty disk. None of 60,461 acknowledged changes was lost, and
+  none of 1.0 million scores was stale.
