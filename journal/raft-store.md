@@ -79,7 +79,7 @@ rows of a million, 30,000 rows in the memtable, two runs each on a busy machine.
 | The filter and memory-mapped files | 8.7, 9.0 |
 | **Both, and memory-mapped files** | 5.7, 6.9 |
 
-So there is no block cache, and no option to size. The cost is that a read error of the disk ends the process with SIGBUS.
+So there is no block cache. The cost is that a read error of the disk ends the process with SIGBUS.
 RocksJava's `multiGetAsList` returns null for a key in a damaged block, as for an absent one. A test caught that, and every null is now
 read again with `get`, which throws.
 
@@ -110,3 +110,56 @@ triggers that check itself.
 A listener that had joined and then died held up the next one too, for over 30 s: Ratis waits for every listener, and refused its removal
 meanwhile. A join now first drops the listeners that have been silent for 2 s. That must be a change of its own, since Ratis also waits
 for a listener that the same change removes.
+
+## CPU time and tail latency
+
+A profile of a leader on a 2-core machine, at 400 requests and 2,000 updates per second, had 36% of its time in reader threads, 12% in the
+event loop, 11% in the JIT compiler, 9% in applying writes, 7% in compaction and about 22% in replication. Much of the last, and a seventh
+of the event loop's, was the kernel waking other threads.
+
+**The roofline.** A fetch of 170 rows copies 200 kB, and misses the CPU's cache at least twice per row: about 0.1 ms. Receiving and sending
+add about 0.3 ms on those machines. A log entry is ten messages, at 0.1 ms for each end, and three fsyncs. At 50 to 100 entries per second
+that is 0.3 to 0.6 ms per request. So about 1 ms is possible.
+
+| Option for reads | Verdict |
+| --- | --- |
+| No checksums on reads | A damaged block would give a wrong score. |
+| RocksDB's row cache | Not tried. It is keyed by file, so every compaction empties it, and a hit still walks the levels. |
+| `PlainTable`, or blob files | Not tried. The first has no checksums, and the check at start-up does not cover the second. |
+| One off-heap ring | Updates would fill its whole capacity, however small the shard. |
+| **Off-heap segments of 2 MB that compact in place** | Chosen (`EntityCache`). Memory follows the live rows. |
+
+By itself, the cache took the reader threads from 8,069 profile samples to 2,698, in one pair of runs at a load average of 60 to 110. A
+third of the rest is the first access to a segment, presumably TLB misses. Huge pages would commit the whole capacity at once. Users' rows
+of 45 kB are not cached. Writing through the cache is a quarter of the time that applying a write takes, and it saves the read of the old row.
+
+The other changes were measured only together:
+
+- **A fetch runs on the event loop** while its connection's last one took under 1 ms. That saves two wake-ups.
+- **A small log entry delays the next by 10 ms.** Five writers made up to 500 entries per second. A write's median rose from 8 to 12 ms.
+- **The feed sends its history undecoded, from one thread of its own.** 150 subscribers that caught up had occupied every reader thread.
+- **The heap no longer grows inside a pause.** Under heavy writes G1 doubled it, and `AlwaysPreTouch` made those pauses 0.1 to 1.2 s long.
+- Keys enter the memtable in order, and log entries are promoted at their first collection.
+
+`store.StoreMeasurement` ran on a quiet 32-vCPU machine, with each of three nodes pinned to 2 cores, and one disk. Five clients made 400
+fetches of 170 random rows and 2,000 updates per second. Each phase had 19 s, starting 19 s after the load, so CPU times include the JIT
+compiler and compaction. `store.SubscriberLoad` was stopped for 35 s and then resumed. Old and new alternated.
+
+| | bc27953 | With all of the above |
+| --- | --- | --- |
+| Three nodes' CPU time per fetch, ms | 5.8, 5.6, 5.3 | 3.6, 3.3, 4.0 |
+| Fetch p50 / p99, ms | 3.0 / 8.2, 2.9 / 7.5, 2.8 / 7.2 | 1.4 / 4.4, 1.8 / 5.0, 2.0 / 5.6 |
+| Fetch p99 while 150 subscribers reconnect | 241, 231, 213 | 5.7, 5.3, 6.8 |
+| Fetch p99 while a group is added to 40,000 rows per second | 38, 24, 37 | 24, 21, 19 |
+| Write p99 at 20,000 per second, in a client's first 14 s | 444, 471, 485 | 378, 326, 402 |
+| Loading a million rows, s | 24.4, 18.1, 18.5 | 19.5, 19.2, 19.8 |
+| Longest collector pause, ms | 876, 47, 44 | 25, 23, 25 |
+
+Two flaws of that measurement: the backfill's client also made a fifth of the fetches, which wait for its own writes, and the writer's JVM was cold.
+
+A wall-clock profile then showed the thread that applies writes deleting the previous snapshot, for about 100 ms after every 256 MB. At 20,000
+writes per second that is 1% of the time, and so the p99. Another thread now deletes it. Compaction threads also got a niceness of 10, and
+`strict_bytes_per_sync` bounds what they queue on the disk.
+
+**Ten million rows.** One node with a cache of 4 GB loaded them in 6.6 minutes, at a load average of 50 to 85. It then served the same fetches
+and updates without a failure, for 4.5 to 4.8 ms per fetch, with 5.0 GB of anonymous memory and 15.9 GB of files.

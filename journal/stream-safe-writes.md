@@ -48,3 +48,31 @@ Its writes have no event time or expiry, so they store no metadata. A build of b
 check on reads. In [three alternating runs](canary-verdict.md#the-main-job-with-and-without-it), the store took 4.66 to 4.92 ms of CPU per request
 without these and 4.68 to 5.35 with them. The medians differ by 1.0% of all servers' CPU, which is within the noise. In a store node's profile at 400
 requests per second, all of `ChangeRule`, `StoredEntity` and the expiry scan are 0.75% of 9,484 samples, or about 0.1% of all servers' CPU.
+
+## Any number of expiries
+
+Removing rows faster cannot meet a fixed bound, since different TTLs can end in the same second. So removal no longer decides what a read sees.
+`ChangeRule.readRow` omits the groups that the store's clock has passed. For a shard that clock is the last applied entry's time, so replicas at one
+index agree. It is not the highest time so far: one leader with a wrong clock would then expire every later write. The revision after an expiry was
+already a function of the row, so the later removal does not change it again.
+
+| How a root learns of it | Verdict |
+| --- | --- |
+| The feed lists the expired IDs | Work for every row, times every root. |
+| The feed says that anything may have expired | It empties every root's cache, also of rows without a TTL. |
+| A row with a TTL gets no proofs from the feed | Each would be read every 25 s, although most TTLs are days. |
+| **A fetch returns each row's remaining TTL** | Chosen. The cache entry counts as changed from then on. It needs no synchronized clocks, and no memory without TTLs. |
+
+A write of equal values with a shorter TTL must count as a change of its group, or a root would keep the old time. SQLite and Valkey now read each row's
+metadata with it, which doubles the keys of a Valkey fetch. That cost was not measured.
+
+A million rows were written through two roots, with TTLs that all ended within about a second. Both roots polled 400 of them. One run each:
+
+| Last use after the expiry | Before | After |
+| --- | ---: | ---: |
+| Replicated, one shard | 30 to 35 s, above | 1.02 s |
+| SQLite | 19.8 s | 0.34 s |
+| Valkey | 79.4 s | 0.36 s |
+
+An idle shard took a snapshot only every 7 hours, and until then kept the expired rows' files. It now takes one at least every 10 minutes. After 500,000 rows
+of 1 kB expired, a node's directory fell from 905 MB to 616 MB after 10 minutes, and to 36 MB after 20.
