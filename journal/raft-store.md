@@ -159,7 +159,7 @@ Two flaws of that measurement: the backfill's client also made a fifth of the fe
 
 A wall-clock profile then showed the thread that applies writes deleting the previous snapshot, for about 100 ms after every 256 MB. At 20,000
 writes per second that is 1% of the time, and so the p99. Another thread now deletes it. Compaction threads also got a niceness of 10, and
-`strict_bytes_per_sync` bounds what they queue on the disk.
+`strict_bytes_per_sync` bounds what they queue on the disk. These three changes came after the table, and their gain has not been measured.
 
 **Ten million rows.** One node with a cache of 4 GB loaded them in 6.6 minutes, at a load average of 50 to 85. It then served the same fetches
 and updates without a failure, for 4.5 to 4.8 ms per fetch, with 5.0 GB of anonymous memory and 15.9 GB of files.

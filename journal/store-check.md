@@ -133,3 +133,20 @@ One run of 9 minutes on commit e2a246d watched 2 shards and 2 listeners that hel
 loss of one node and, twice, of all; two-way, one-way and partial partitions; an old disk while another node lagged and the third was
 dead; and an empty, a damaged and a full disk. Of 124,000 acknowledged changes and 1.8 million scores, none was lost or stale. The store
 recovered unaided, and the audit read 163,223 entities.
+
+## With the row cache, and expiry at reads
+
+109 schedules ran on commit a0e5a35, with 2 shards and a listener each. **Of 441,000 acknowledged changes, none was lost, stale or wrong.**
+Two store commits earlier, the first schedule with `--disable-vote-guard` reported 92 losses.
+
+**These runs do not show that reads continue, and every one of them failed.** Twelve clusters on 26 cores was a mistake: the load average reached 280, and six
+ended early because a root did not return its metrics. The other six often still saturated the cores. 68 schedules had failed reads, and 14 a write
+stall of 3 s or more.
+
+The 429s come from the root's admission control, which now logs the stage that has a standing queue. Of 341 such lines, 330 named only the root's own
+threads or whole responses, and 5 named the store. Failures often began or ended together in unrelated clusters with different faults, in one case
+within 25 ms. That points to the machine, but does not rule out a fault of the store among them. The check now prints when CPU pressure exceeds 80%.
+It missed 25 of the 68; the figure covers the whole machine, whose 6 other cores were not available to the check. The next run needs at most
+three clusters on an otherwise idle machine of that size.
+
+Untested guess: nodes log synchronously, so a stalled disk may stop a root's thread just when a store fault makes it log a warning.
