@@ -146,7 +146,9 @@ stall of 3 s or more.
 The 429s come from the root's admission control, which now logs the stage that has a standing queue. Of 341 such lines, 330 named only the root's own
 threads or whole responses, and 5 named the store. Failures often began or ended together in unrelated clusters with different faults, in one case
 within 25 ms. That points to the machine, but does not rule out a fault of the store among them. The check now prints when CPU pressure exceeds 80%.
-It missed 25 of the 68; the figure covers the whole machine, whose 6 other cores were not available to the check. The next run needs at most
-three clusters on an otherwise idle machine of that size.
+It missed 25 of the 68; the figure covers the whole machine, whose 6 other cores were not available to the check.
+
+**Four clusters on an otherwise idle machine of 32 cores then passed,** on commit 8142152 with the same store code and new seeds. Their 24 schedules and
+122,985 acknowledged changes had no loss, stale row or failed read, and the longest write stall was 1.7 s.
 
 Untested guess: nodes log synchronously, so a stalled disk may stop a root's thread just when a store fault makes it log a warning.
