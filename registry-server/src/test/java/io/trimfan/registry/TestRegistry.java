@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.net.HostAndPort;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.ChangeRequest;
@@ -31,7 +32,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -82,6 +85,16 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
         RegistryClient client = RegistryClient.connect("127.0.0.1:" + options.clientPort() + chroot, Credentials.NONE);
         clients.add(client);
         return client;
+    }
+
+    public RegistryProxy startProxy() throws IOException {
+        return new RegistryProxy(HostAndPort.fromParts("127.0.0.1", options.clientPort()));
+    }
+
+    /** Returns a client that takes each of {@code proxies} for a member. The caller closes it. */
+    public RegistryClient connectThroughProxies(RegistryProxy... proxies) {
+        String addresses = Stream.of(proxies).map(RegistryProxy::getAddress).collect(Collectors.joining(","));
+        return RegistryClient.connect(addresses + chroot, Credentials.NONE);
     }
 
     /** Creates p0 to p2, publishes versions 1 and 2 of "click", and deploys version 1 on p0 and p1. */

@@ -35,6 +35,7 @@ public final class RegistrySession implements AutoCloseable {
     private final String connectString;
     private final AccessPolicy accessPolicy;
     private final CuratorFramework curator;
+    private final Heartbeat heartbeat;
 
     /** Connects in the background. */
     public RegistrySession(String connectString, Credentials credentials) {
@@ -52,6 +53,7 @@ public final class RegistrySession implements AutoCloseable {
                 .zkClientConfig(createClientConfig(credentials))
                 .build();
         curator.start();
+        heartbeat = new Heartbeat(curator.getZookeeperClient());
     }
 
     public boolean isConnected() {
@@ -108,6 +110,7 @@ public final class RegistrySession implements AutoCloseable {
 
     @Override
     public void close() {
+        heartbeat.close();
         curator.close();
     }
 
