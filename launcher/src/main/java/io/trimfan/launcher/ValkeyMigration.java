@@ -2,6 +2,7 @@ package io.trimfan.launcher;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
+import io.trimfan.core.PortAllocator;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.ingest.transfer.EntityCounts;

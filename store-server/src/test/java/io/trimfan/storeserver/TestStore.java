@@ -1,7 +1,9 @@
 package io.trimfan.storeserver;
 
+import static io.trimfan.core.testing.TestPorts.allocatePort;
 import static org.awaitility.Awaitility.await;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
@@ -11,6 +13,9 @@ import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.state.ShardReplica;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -22,22 +27,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.awaitility.core.ConditionTimeoutException;
 
 /** The nodes of a store in this process, on loopback. */
 public final class TestStore implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofSeconds(60);
-
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
-    private static final AtomicInteger LAST_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
 
     private final Path directory;
     private final List<StoreMember> founders;
@@ -57,17 +59,6 @@ public final class TestStore implements AutoCloseable {
 
     private static String allocateAddress() {
         return "127.0.0.1:%d:%d:%d".formatted(allocatePort(), allocatePort(), allocatePort());
-    }
-
-    private static int allocatePort() {
-        while (true) {
-            try (ServerSocket socket =
-                    new ServerSocket(LAST_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
-            } catch (IOException _) {
-                // The port is in use.
-            }
-        }
     }
 
     public void setCredentials(Credentials credentials) {
@@ -131,12 +122,41 @@ public final class TestStore implements AutoCloseable {
     }
 
     void awaitStatus(int nodeId, Predicate<NodeStatus> condition) {
-        await().atMost(TIMEOUT).until(() -> getStatus(nodeId), condition);
+        awaitValue(() -> getStatus(nodeId), condition);
+    }
+
+    /** Adds the state of the whole store to a timeout. The nodes' log is the test's output file, which bin/test prints. */
+    @CanIgnoreReturnValue
+    private <T> T awaitValue(Callable<T> supplier, Predicate<? super T> condition) {
+        try {
+            return await().atMost(TIMEOUT).until(supplier, condition);
+        } catch (ConditionTimeoutException e) {
+            StringBuilder report = new StringBuilder(String.valueOf(e.getMessage()));
+            new TreeSet<>(nodes.keySet()).forEach(nodeId -> report.append("\n").append(getStatus(nodeId)));
+            for (BufferPoolMXBean pool : ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class)) {
+                report.append("\n%s buffers: %d bytes".formatted(pool.getName(), pool.getMemoryUsed()));
+            }
+            // The dump goes to its own file, so that it does not displace the log from the end of the output.
+            Path dumpFile = Path.of(
+                    "target",
+                    "surefire-reports",
+                    "threads-" + ProcessHandle.current().pid() + ".txt");
+            try {
+                Files.createDirectories(dumpFile.getParent());
+                Files.write(
+                        dumpFile,
+                        Stream.of(ManagementFactory.getThreadMXBean().dumpAllThreads(true, true))
+                                .map(ThreadInfo::toString)
+                                .toList());
+            } catch (IOException dumpFailure) {
+                e.addSuppressed(dumpFailure);
+            }
+            throw new AssertionError(report.toString(), e);
+        }
     }
 
     public int awaitLeader() {
-        return await().atMost(TIMEOUT)
-                .until(
+        return awaitValue(
                         () -> nodes.keySet().stream()
                                 .filter(nodeId -> getStatus(nodeId).role() == RaftRole.LEADER)
                                 .findAny(),

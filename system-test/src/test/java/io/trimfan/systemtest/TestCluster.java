@@ -15,6 +15,7 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.trimfan.core.Json;
+import io.trimfan.core.testing.TestPorts;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.LocalCluster;
@@ -25,8 +26,6 @@ import io.trimfan.node.TlsFiles;
 import io.trimfan.registry.RegistryClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -78,10 +77,8 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
-    static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
+    static int findFreePort() {
+        return TestPorts.allocatePort();
     }
 
     /** Returns the means to kill, pause and restart nodes: registry-1 to registry-3, store-1, r0, p0-0, p0-1, ... */

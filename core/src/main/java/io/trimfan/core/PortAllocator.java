@@ -1,8 +1,7 @@
-package io.trimfan.launcher;
+package io.trimfan.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,10 +22,10 @@ import java.util.stream.IntStream;
  * Finds loopback ports that stay free until their nodes bind them, and while a node restarts.
  *
  * <p>The ports lie below Linux's ephemeral range if possible, so no outgoing connection takes one. They come in aligned blocks. A
- * launcher holds a block by listening on its first port, and takes only a block whose ports are all free. So the block
- * stays reserved while the launcher or any of the block's nodes runs, with no lock file to clean up.
+ * process holds a block by listening on its first port, and takes only a block whose ports are all free. So the block
+ * stays reserved while that process or any of the block's nodes runs, with no lock file to clean up.
  */
-final class PortAllocator implements AutoCloseable {
+public final class PortAllocator implements AutoCloseable {
     private static final int FIRST_PORT = 10_240;
     private static final int BLOCK_SIZE = 64;
     private static final int BLOCK_COUNT = 300;
@@ -36,7 +35,7 @@ final class PortAllocator implements AutoCloseable {
     private final List<ServerSocket> reservations = new ArrayList<>();
     private final Queue<Integer> freePorts = new ArrayDeque<>();
 
-    int allocatePort() {
+    public int allocatePort() {
         while (freePorts.isEmpty() && untriedBlockStarts.hasNext()) {
             tryReserveBlock(untriedBlockStarts.next());
         }
@@ -82,11 +81,11 @@ final class PortAllocator implements AutoCloseable {
                 reservation.close();
             }
         } catch (IOException _) {
-            // Another launcher holds the block.
+            // Another process holds the block.
         }
     }
 
-    static boolean isFree(int port) {
+    public static boolean isFree(int port) {
         try (ServerSocket _ = bindPort(port)) {
             return true;
         } catch (IOException _) {
@@ -95,7 +94,7 @@ final class PortAllocator implements AutoCloseable {
     }
 
     private static ServerSocket bindPort(int port) throws IOException {
-        return new ServerSocket(port, 1, InetAddress.ofLiteral(Node.HOST));
+        return new ServerSocket(port, 1, InetAddress.ofLiteral("127.0.0.1"));
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.trimfan.launcher;
+package io.trimfan.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
