@@ -6,7 +6,6 @@ import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
@@ -50,10 +49,6 @@ public abstract class FeatureStoreContract {
 
     /** Returns the URI of an empty store. */
     protected abstract String createStore() throws Exception;
-
-    protected boolean hasServersInProcess() {
-        return false;
-    }
 
     @BeforeEach
     void openStore() throws Exception {
@@ -324,7 +319,6 @@ public abstract class FeatureStoreContract {
 
     @Test
     void layoutLoadsWhileCommonPoolIsBlocked() {
-        assumeFalse(hasServersInProcess(), "Ratis needs the common pool");
         writeRow(1, createGroup("first", 1));
         Semaphore blocker = new Semaphore(0);
         int threadCount = ForkJoinPool.getCommonPoolParallelism();

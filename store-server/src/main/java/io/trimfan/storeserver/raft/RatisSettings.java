@@ -42,6 +42,9 @@ final class RatisSettings {
         setter.accept("log.segment.cache.num.max", "2");
         setter.accept("log.purge.upto.snapshot.index", "true");
         setter.accept("log.purge.gap", "1");
+        // RaftReceiver passes one append at a time. Ratis's own ordering would run on the common pool, which may be
+        // busy.
+        setter.accept("log.append-entries.compose.enabled", "false");
         setter.accept("log.log-metadata.enabled", "false");
         // A power loss can tear the last entry on every node at once. The log then ends before the damage, which is
         // safe even if that drops acknowledged entries: the vote guard treats every disk as a possibly old one.

@@ -41,11 +41,6 @@ class ReplicatedStoreTest extends FeatureStoreContract {
         return nodes.getUri();
     }
 
-    @Override
-    protected boolean hasServersInProcess() {
-        return true;
-    }
-
     @AfterEach
     void stopNodes() {
         nodes.close();
