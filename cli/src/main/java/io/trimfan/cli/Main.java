@@ -16,6 +16,7 @@ import io.trimfan.cli.score.ScoreCommand;
 import io.trimfan.cli.store.StoreCommand;
 import io.trimfan.cli.topology.PartitionCommand;
 import io.trimfan.cli.topology.StatusCommand;
+import io.trimfan.node.FatalErrorHandler;
 import java.security.Security;
 import java.util.Arrays;
 import java.util.List;
@@ -77,6 +78,7 @@ public final class Main {
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
         if (arguments.length > 0 && NODE_COMMANDS.contains(arguments[0])) {
             LoggingConfigurator.selectNodeLevels();
+            Thread.setDefaultUncaughtExceptionHandler(new FatalErrorHandler());
         }
         System.exit(createCommandLine(arguments).execute(arguments));
     }

@@ -43,7 +43,10 @@ public final class RaftReplica implements AutoCloseable {
     private static final Duration OVERRIDE_DELAY = Duration.ofSeconds(2);
 
     static {
+        // ExitUtils replaces the process's handler when it is loaded, with one that would then only log.
+        Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
         ExitUtils.disableSystemExit();
+        Thread.setDefaultUncaughtExceptionHandler(handler);
     }
 
     private final StoreMember self;
