@@ -11,6 +11,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.resolver.HostsFileEntriesResolver;
 import io.netty.resolver.dns.DnsNameResolver;
 import io.netty.resolver.dns.DnsNameResolverBuilder;
 import io.netty.resolver.dns.DnsServerAddressStreamProvider;
@@ -39,9 +40,14 @@ final class DnsResolver implements Supplier<Set<InetSocketAddress>> {
 
     private final List<HostAndPort> targets;
     private final DnsServerAddressStreamProvider nameServers;
+    private final Supplier<HostsFileEntriesResolver> hostsFileReader;
     private final SetMultimap<HostAndPort, InetSocketAddress> addressesByTarget = HashMultimap.create();
 
-    DnsResolver(List<String> targets, DnsServerAddressStreamProvider nameServers) {
+    DnsResolver(
+            List<String> targets,
+            DnsServerAddressStreamProvider nameServers,
+            Supplier<HostsFileEntriesResolver> hostsFileReader) {
+        this.hostsFileReader = hostsFileReader;
         this.nameServers = nameServers;
         checkArgument(!targets.isEmpty(), "targets is empty, expected at least one HOST:PORT");
         this.targets = targets.stream().map(HostAndPort::fromString).toList();
@@ -51,11 +57,12 @@ final class DnsResolver implements Supplier<Set<InetSocketAddress>> {
 
     @Override
     public Set<InetSocketAddress> get() {
-
+        // Netty's default reads the hosts file once per JVM.
         try (DnsNameResolver resolver = new DnsNameResolverBuilder(EVENT_LOOPS.next())
                 .datagramChannelType(NioDatagramChannel.class)
                 .socketChannelType(NioSocketChannel.class)
                 .nameServerProvider(nameServers)
+                .hostsFileEntriesResolver(hostsFileReader.get())
                 .build()) {
             targets.forEach(target -> resolveTarget(resolver, target));
         }

@@ -10,6 +10,7 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.Metadata;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.resolver.DefaultHostsFileEntriesResolver;
 import io.netty.resolver.dns.DnsServerAddressStreamProviders;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
@@ -80,7 +81,8 @@ public final class ScoringClient implements AutoCloseable {
 
     /** Starts a client of every address of each {@code HOST:PORT} in {@code targets}, which it keeps resolving. */
     public static Builder builder(List<String> targets) {
-        return builder(new DnsResolver(targets, DnsServerAddressStreamProviders.platformDefault()));
+        return builder(new DnsResolver(
+                targets, DnsServerAddressStreamProviders.platformDefault(), DefaultHostsFileEntriesResolver::new));
     }
 
     /** Starts a client of the roots that {@code resolver} returns. It may block, and one thread calls it repeatedly. */

@@ -23,6 +23,7 @@ import io.netty.handler.codec.dns.DnsSection;
 import io.netty.resolver.dns.SingletonDnsServerAddressStreamProvider;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -36,12 +37,27 @@ class DnsResolverTest {
     @Test
     void everyResolutionSeesCurrentRecordsAndFailureKeepsTheLast() {
         DnsResolver resolver = new DnsResolver(
-                List.of("roots.test:7000"), new SingletonDnsServerAddressStreamProvider(startNameServer()));
+                List.of("roots.test:7000"),
+                new SingletonDnsServerAddressStreamProvider(startNameServer()),
+                () -> (_, _) -> null);
         assertThat(resolver.get()).singleElement().hasToString("roots.test/127.0.1.1:7000");
         records = List.of("127.0.1.2");
         assertThat(resolver.get()).singleElement().hasToString("roots.test/127.0.1.2:7000");
         records = List.of();
         assertThat(resolver.get()).singleElement().hasToString("roots.test/127.0.1.2:7000");
+    }
+
+    @Test
+    void everyResolutionReadsTheHostsFile() {
+        Iterator<String> entries = List.of("127.0.2.1", "127.0.2.2").iterator();
+        DnsResolver resolver = new DnsResolver(
+                List.of("roots.test:7000"), new SingletonDnsServerAddressStreamProvider(startNameServer()), () -> {
+                    InetAddress entry = InetAddresses.forString(entries.next());
+                    return (_, _) -> entry;
+                });
+
+        assertThat(resolver.get()).singleElement().hasToString("roots.test/127.0.2.1:7000");
+        assertThat(resolver.get()).singleElement().hasToString("roots.test/127.0.2.2:7000");
     }
 
     private InetSocketAddress startNameServer() {
