@@ -15,10 +15,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 
 /** Files that hold tokens or keys. Group access is allowed, because Kubernetes mounts secrets with it. */
-final class SecretFiles {
+public final class SecretFiles {
     private SecretFiles() {}
 
-    static void checkPermissions(Path file) {
+    public static void checkPermissions(Path file) {
         Set<PosixFilePermission> permissions;
         try {
             permissions = Files.getPosixFilePermissions(file);

@@ -2,11 +2,13 @@ package io.trimfan.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -18,6 +20,7 @@ public final class StallingProxy implements AutoCloseable {
     private final AtomicInteger laterTriggerCount = new AtomicInteger();
     private volatile boolean stalledConnectionClosed;
     private volatile int serverPort;
+    private volatile Duration delay = Duration.ZERO;
 
     public StallingProxy(int serverPort, String trigger) throws IOException {
         this.trigger = trigger;
@@ -32,6 +35,11 @@ public final class StallingProxy implements AutoCloseable {
     /** Affects only new connections, as when a Service or a DNS name moves. */
     public void setServerPort(int serverPort) {
         this.serverPort = serverPort;
+    }
+
+    /** Delays everything that is read later, in both directions. */
+    public void setDelay(Duration delay) {
+        this.delay = delay;
     }
 
     public boolean hasStalled() {
@@ -76,6 +84,7 @@ public final class StallingProxy implements AutoCloseable {
                     stalledConnectionClosed = true;
                     return;
                 }
+                Uninterruptibles.sleepUninterruptibly(delay);
                 target.getOutputStream().write(buffer, 0, length);
             }
         } catch (IOException _) {

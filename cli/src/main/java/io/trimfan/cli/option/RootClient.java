@@ -10,6 +10,7 @@ import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
 import io.trimfan.node.TlsFiles;
+import io.trimfan.transport.netty.JdkResolverGroup;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,7 +22,8 @@ public final class RootClient implements AutoCloseable {
 
     public RootClient(Credentials credentials, Duration timeout) {
         TlsFiles tls = credentials.getTls();
-        ClientFactoryBuilder factoryBuilder = ClientFactory.builder();
+        ClientFactoryBuilder factoryBuilder =
+                ClientFactory.builder().addressResolverGroupFactory(_ -> new JdkResolverGroup());
         if (tls != null) {
             factoryBuilder.tlsCustomizer(
                     context -> context.trustManager(tls.caCertificate().toFile()));

@@ -4,6 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import io.trimfan.node.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ public final class StorePassword {
         if (passwordFile == null) {
             return Strings.nullToEmpty(System.getenv(VARIABLE));
         }
+        SecretFiles.checkPermissions(passwordFile);
         try {
             return CharMatcher.anyOf("\r\n").trimTrailingFrom(Files.readString(passwordFile));
         } catch (IOException e) {

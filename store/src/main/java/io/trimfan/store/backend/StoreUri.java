@@ -34,6 +34,8 @@ public sealed interface StoreUri {
      * @param rebuildable whether the user's pipeline can write every row again. Such a store needs no persistence,
      *     takes writes while a replica is down, and is read whatever its history. Off by default, because it may lose
      *     acknowledged writes; set it for a store that is only a cache. See journal/store-safety.md.
+     * @param checksConfig whether writers read the server's fsync settings. Turn it off only for a server that denies CONFIG
+     *     GET, since another setting than {@code appendfsync always} then loses acknowledged writes unnoticed.
      */
     record Valkey(
             List<HostAndPort> addresses,
@@ -43,11 +45,19 @@ public sealed interface StoreUri {
             @Nullable Tls tls,
             @Nullable Path aofDirectory,
             boolean rebuildable,
+            boolean checksConfig,
             FeedKind feedKind)
             implements StoreUri {
         private static final int DEFAULT_PORT = 6379;
         private static final List<String> PARAMETERS = List.of(
-                "password_file", "ca_file", "cert_file", "key_file", "aof_directory", "durability", "change_feed");
+                "password_file",
+                "ca_file",
+                "cert_file",
+                "key_file",
+                "aof_directory",
+                "durability",
+                "config_check",
+                "change_feed");
         private static final Pattern SYNTAX = Pattern.compile("(?:valkey|redis)(?<tls>s)?://(?:(?<user>[^@/?]*)@)?"
                 + "(?<addresses>[^@/?]+)(?:/(?<database>\\d{1,5})?)?(?:\\?(?<query>[^@]*))?");
 
@@ -88,6 +98,7 @@ public sealed interface StoreUri {
                     parts.group("tls") == null ? null : tls,
                     findPath(parameters, "aof_directory"),
                     isRebuildable(parameters.getOrDefault("durability", "durable")),
+                    isConfigChecked(parameters.getOrDefault("config_check", "on")),
                     FeedKind.parse(parameters.getOrDefault("change_feed", "tracking")));
         }
 
@@ -97,6 +108,13 @@ public sealed interface StoreUri {
                         "the feature store URI has durability=%s, expected durable or rebuildable", durability);
             }
             return durability.equals("rebuildable");
+        }
+
+        private static boolean isConfigChecked(String value) {
+            if (!value.equals("on") && !value.equals("off")) {
+                throw invalidArgument("the feature store URI has config_check=%s, expected on or off", value);
+            }
+            return value.equals("on");
         }
 
         public static TrimfanException createSentinelError() {

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionStage;
  */
 final class CommitHistory {
     private static final byte[] SCRIPT = LuaScripts.loadScript("record-commit.lua");
+    private static final byte[] REPLICATION_SCRIPT = LuaScripts.loadScript("record-replication.lua");
     private static final int MAX_EPOCH_COUNT = 8;
 
     /**
@@ -35,9 +36,10 @@ final class CommitHistory {
 
     /**
      * Counts a commit of everything that was sent on {@code connection}. A positive {@code lostEpoch} gives up the commits up
-     * to that epoch. Returns the epoch, its commit count, and the most replicas that were online at any of its commits.
+     * to that epoch. Returns the epoch, its commit count, and the highest {@code replicaCount} of its commits.
      */
-    static CompletionStage<List<Long>> recordCommit(ValkeyConnection connection, ServerInfo primary, long lostEpoch) {
+    static CompletionStage<List<Long>> recordCommit(
+            ValkeyConnection connection, ServerInfo primary, int replicaCount, long lostEpoch) {
         return connection
                 .getCommands()
                 .eval(
@@ -45,7 +47,7 @@ final class CommitHistory {
                         ScriptOutputType.MULTI,
                         new byte[][] {ValkeyKeys.HISTORY},
                         encodeText(primary.getReplicationId()),
-                        encodeText(primary.getOnlineReplicaCount()),
+                        encodeText(replicaCount),
                         encodeText(lostEpoch));
     }
 
@@ -58,6 +60,11 @@ final class CommitHistory {
         if (commitCountsByEpoch.size() > MAX_EPOCH_COUNT) {
             commitCountsByEpoch.pollFirstEntry();
         }
+    }
+
+    /** Whether {@code epoch} is the latest that this process has found to follow all others. */
+    synchronized boolean isLatestEpoch(long epoch) {
+        return !commitCountsByEpoch.isEmpty() && commitCountsByEpoch.lastKey() == epoch;
     }
 
     private synchronized Map<Long, Long> copyCommitCounts() {
@@ -86,19 +93,27 @@ final class CommitHistory {
                         encodeText(lostEpoch)));
             }
         }
+        if (lostEpoch != 0) {
+            return new Comparison(lostEpoch, floor);
+        }
         // The latest commit may still be on its way to the replicas, and a failover may then discard it.
         long epoch = parseField(fields, "epoch");
         rememberCommits(
                 epoch,
                 parseField(fields, "replicas") == 0 ? parseField(fields, epoch) : parseReplicatedCount(fields, epoch));
-        return new Comparison(lostEpoch, floor);
+        return new Comparison(0, floor);
     }
 
     /** Tells the other processes that every replica has a commit. */
     static CompletionStage<Boolean> recordReplication(ValkeyConnection connection, long epoch, long commitCount) {
         return connection
                 .getCommands()
-                .hset(ValkeyKeys.HISTORY, encodeText("replicated"), encodeText(epoch + ":" + commitCount));
+                .eval(
+                        REPLICATION_SCRIPT,
+                        ScriptOutputType.BOOLEAN,
+                        new byte[][] {ValkeyKeys.HISTORY},
+                        encodeText(epoch),
+                        encodeText(commitCount));
     }
 
     private static long parseReplicatedCount(Map<String, String> fields, long epoch) {

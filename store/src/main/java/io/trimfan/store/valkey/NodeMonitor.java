@@ -204,6 +204,12 @@ final class NodeMonitor implements AutoCloseable {
                             .formatted(comparison.lostEpoch());
             return new Proof(Status.REGRESSED, describeServer(problem), info, 0, requestNanos);
         }
+        if (!node.isRebuildable()
+                && !(info.listOnlineReplicas().isEmpty()
+                        && info.getPromotionId().isEmpty())) {
+            // A replica may disconnect again before the next write.
+            var _ = KnownReplicas.recordReplicas(connection, info);
+        }
         // SWAPDB replaces every row, and key tracking does not report it. CONFIG RESETSTAT could hide one.
         Lineage currentLineage =
                 new Lineage(info.getRunId(), info.getReplicationId(), comparison.floor(), info.getSwapStatistics());

@@ -2,7 +2,9 @@ package io.trimfan.store.valkey;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.lettuce.core.ScriptOutputType;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeRule;
@@ -10,6 +12,7 @@ import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.backend.RowChange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Applies changes by compare-and-set: it reads the entities, computes their new values here, and stores those that no other
@@ -31,18 +35,27 @@ final class OptimisticWrite {
     /** Bounds the rows in memory, however small the changes are. */
     private static final int ENTITIES_PER_PIPELINE = 2048;
 
+    /** A lease outlasts the writer's next attempt. It delays the entity's other writers that long if this one dies. */
+    private static final Duration MIN_LEASE_DURATION = Duration.ofMillis(250);
+
+    private static final Duration MAX_LEASE_DURATION = Duration.ofSeconds(10);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(1);
+
     private final WriteConnection server;
     private final ChangeRule rule;
     private final List<RowChange> changes;
     private final long commitMillis;
     private final ChangeOutcome[] outcomes;
     private final Map<EntityKey, List<Integer>> pendingIndexesByKey = new LinkedHashMap<>();
+    private final long ticket;
+    private Duration leaseDuration = MIN_LEASE_DURATION;
 
     OptimisticWrite(WriteConnection server, ChangeRule rule, List<RowChange> changes, long commitMillis) {
         this.server = server;
         this.rule = rule;
         this.changes = changes;
         this.commitMillis = commitMillis;
+        ticket = commitMillis * 1000 + ThreadLocalRandom.current().nextInt(1000);
         outcomes = new ChangeOutcome[changes.size()];
         for (int index = 0; index < changes.size(); index++) {
             pendingIndexesByKey
@@ -57,11 +70,18 @@ final class OptimisticWrite {
                 throw server.createFailure("did not apply the changes of %d entities within %d s"
                         .formatted(pendingIndexesByKey.size(), WriteConnection.TIMEOUT.toSeconds()));
             }
+            long startNanos = System.nanoTime();
+            int pendingCount = pendingIndexesByKey.size();
             runPipeline(Lists.partition(
                     pendingIndexesByKey.keySet().stream()
                             .limit(ENTITIES_PER_PIPELINE)
                             .toList(),
                     ENTITIES_PER_COMMAND));
+            leaseDuration = Comparators.min(
+                    MAX_LEASE_DURATION, MIN_LEASE_DURATION.plusNanos(3 * (System.nanoTime() - startNanos)));
+            if (pendingIndexesByKey.size() == pendingCount) {
+                Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+            }
         }
         return List.of(outcomes);
     }
@@ -86,7 +106,9 @@ final class OptimisticWrite {
     }
 
     private CompletionStage<List<Long>> replaceEntities(List<EntityKey> keys, List<StoredEntity> entities) {
-        List<byte[]> arguments = new ArrayList<>();
+        List<byte[]> scriptKeys = Lists.newArrayList(ValkeyKeys.EXPIRIES);
+        List<byte[]> arguments =
+                Lists.newArrayList(ValkeyKeys.encodeText(ticket), ValkeyKeys.encodeText(leaseDuration.toMillis()));
         for (int position = 0; position < keys.size(); position++) {
             StoredEntity previous = entities.get(position);
             StoredEntity next = previous;
@@ -98,6 +120,8 @@ final class OptimisticWrite {
                 next = result.entity();
                 expiryMillis = result.getSweepMillis(commitMillis);
             }
+            Collections.addAll(scriptKeys, ValkeyKeys.encodeEntityKeys(List.of(keys.get(position))));
+            scriptKeys.add(ValkeyKeys.encodeLeaseKey(keys.get(position)));
             Collections.addAll(
                     arguments,
                     Arrays.copyOf(previous.row(), Math.min(previous.row().length, RowFormat.HEADER_SIZE)),
@@ -110,8 +134,7 @@ final class OptimisticWrite {
                 .eval(
                         SCRIPT,
                         ScriptOutputType.MULTI,
-                        Lists.asList(ValkeyKeys.EXPIRIES, ValkeyKeys.encodeEntityKeys(keys))
-                                .toArray(byte[][]::new),
+                        scriptKeys.toArray(byte[][]::new),
                         arguments.toArray(byte[][]::new));
     }
 }

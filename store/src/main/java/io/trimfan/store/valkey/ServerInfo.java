@@ -6,7 +6,9 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -58,22 +60,52 @@ record ServerInfo(Map<String, String> fields) {
         return getField("master_replid");
     }
 
-    /** Counts the connected replicas, including those that are still synchronizing. */
-    int getReplicaCount() {
-        return Integer.parseInt(getField("connected_slaves"));
+    /** Returns the sorted addresses of the connected replicas, including those that are still synchronizing. */
+    List<String> listReplicas() {
+        return listReplicas(_ -> true);
     }
 
-    int getOnlineReplicaCount() {
-        return (int) IntStream.range(0, getReplicaCount())
-                .filter(index -> fields.getOrDefault("slave" + index, "").contains("state=online"))
-                .count();
+    List<String> listOnlineReplicas() {
+        return listReplicas("online"::equals);
+    }
+
+    private List<String> listReplicas(Predicate<String> stateFilter) {
+        return IntStream.range(0, Integer.parseInt(getField("connected_slaves")))
+                .mapToObj(index -> fields.get("slave" + index))
+                .filter(Objects::nonNull)
+                .map(Splitter.on(',').withKeyValueSeparator(Splitter.on('=').limit(2))::split)
+                .filter(replica -> stateFilter.test(replica.getOrDefault("state", "")))
+                .map(replica -> replica.get("ip") + ":" + replica.get("port"))
+                .sorted()
+                .toList();
+    }
+
+    /** Returns the replication ID of the server's former primary, or "" unless it was promoted in this run. */
+    String getPromotionId() {
+        String id = getField("master_replid2");
+        return CharMatcher.is('0').matchesAllOf(id) ? "" : id;
+    }
+
+    boolean isRewritingAof() {
+        return "1".equals(fields.get("aof_rewrite_in_progress")) || "1".equals(fields.get("aof_rewrite_scheduled"));
+    }
+
+    /**
+     * Returns a text that changes whenever the server may have begun a new append-only file: at CONFIG SET, and when it
+     * synchronizes as a replica. It is "" if neither has happened in this run. Requires the section {@code commandstats}.
+     */
+    String getAofGeneration() {
+        String events = fields.getOrDefault("cmdstat_config|set", "")
+                + fields.getOrDefault("cmdstat_config|resetstat", "")
+                + CharMatcher.is('0').trimLeadingFrom(getField("total_net_repl_input_bytes"));
+        return events.isEmpty() ? "" : getRunId() + ":" + events;
     }
 
     /** Whether the server has been a primary ever since {@code earlier}. Its first replica also changes its ID. */
     boolean isPrimarySince(ServerInfo earlier) {
         return isPrimary()
                 && (getReplicationId().equals(earlier.getReplicationId())
-                        || CharMatcher.is('0').matchesAllOf(getField("master_replid2")));
+                        || getPromotionId().isEmpty());
     }
 
     /** Returns how the server can lose a write that it has acknowledged, and which setting prevents that. */

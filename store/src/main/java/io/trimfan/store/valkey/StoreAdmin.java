@@ -36,13 +36,15 @@ public final class StoreAdmin implements AutoCloseable {
         if (lostEpoch == 0) {
             return List.of();
         }
-        awaitResult(CommitHistory.recordCommit(connection, awaitResult(connection.fetchInfo()), lostEpoch));
+        awaitResult(CommitHistory.recordCommit(connection, awaitResult(connection.fetchInfo()), 0, lostEpoch));
         return List.of(node.getAddress());
     }
 
     /** Makes writes stop waiting for replicas that are no longer connected. */
     public void forgetReplicas() {
-        awaitResult(node.getControlConnection().thenCompose(CommitHistory::forgetReplicas));
+        ValkeyConnection connection = awaitResult(node.getControlConnection());
+        awaitResult(KnownReplicas.forgetReplicas(connection));
+        awaitResult(CommitHistory.forgetReplicas(connection));
     }
 
     @Override

@@ -8,6 +8,10 @@ import io.lettuce.core.RedisCommandTimeoutException;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.api.async.RedisAsyncCommands;
+import io.lettuce.core.codec.ByteArrayCodec;
+import io.lettuce.core.output.StatusOutput;
+import io.lettuce.core.protocol.CommandArgs;
+import io.lettuce.core.protocol.CommandType;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
@@ -51,7 +55,15 @@ final class ValkeyConnection implements AutoCloseable {
     }
 
     CompletableFuture<ServerInfo> fetchInfo() {
-        return getCommands().info().thenApply(ServerInfo::parse).toCompletableFuture();
+        return getCommands()
+                .dispatch(
+                        CommandType.INFO,
+                        new StatusOutput<>(ByteArrayCodec.INSTANCE),
+                        new CommandArgs<>(ByteArrayCodec.INSTANCE)
+                                .add("default")
+                                .add("commandstats"))
+                .thenApply(ServerInfo::parse)
+                .toCompletableFuture();
     }
 
     CompletableFuture<ServerInfo> fetchReplicationInfo() {

@@ -22,9 +22,11 @@ import io.netty.channel.Channel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.node.SecretFiles;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.StorePassword;
 import io.trimfan.store.backend.StoreUri;
+import io.trimfan.transport.netty.JdkResolverGroup;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +75,7 @@ final class ValkeyConnector implements AutoCloseable {
         }
         sslOptions = createSslOptions(uri.tls());
         resources = ClientResources.builder()
+                .addressResolverGroup(new JdkResolverGroup())
                 .ioThreadPoolSize(THREAD_COUNT)
                 .computationThreadPoolSize(THREAD_COUNT)
                 .build();
@@ -99,7 +102,9 @@ final class ValkeyConnector implements AutoCloseable {
                             "cannot connect to the feature store at %s (%s)%s",
                             address,
                             cause,
-                            cause.startsWith("NOPERM") ? "; its user needs '~trimfan:* +@all -@dangerous +info'" : "");
+                            cause.startsWith("NOPERM")
+                                    ? "; its user needs '~trimfan:* +@all -@dangerous +info +config|get'"
+                                    : "");
                 });
     }
 
@@ -189,6 +194,7 @@ final class ValkeyConnector implements AutoCloseable {
         }
         if (tls != null && tls.certificateFile() != null && tls.keyFile() != null) {
             builder.keyManager(checkReadable(tls.certificateFile()), checkReadable(tls.keyFile()), null);
+            SecretFiles.checkPermissions(tls.keyFile());
         }
         return builder.build();
     }

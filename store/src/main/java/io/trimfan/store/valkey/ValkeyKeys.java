@@ -32,6 +32,12 @@ final class ValkeyKeys {
     /** A sorted set of epochs by the commit count that a client has seen and the server lacked. */
     static final byte[] MISSING_COMMITS = encodeText("trimfan:missing:v1");
 
+    /** A hash of the replicas that writes wait for; see record-replicas.lua. */
+    static final byte[] REPLICAS = encodeText("trimfan:replicas:v1");
+
+    /** The last {@link ServerInfo#getAofGeneration} that was seen with a complete append-only file. */
+    static final byte[] COMPLETE_AOF = encodeText("trimfan:aof:v1");
+
     private ValkeyKeys() {}
 
     static String getRowPrefix(Scope scope) {
@@ -76,6 +82,11 @@ final class ValkeyKeys {
         Scope scope = name.startsWith(getRowPrefix(Scope.USER)) ? Scope.USER : Scope.CANDIDATE;
         return new EntityKey(
                 scope, Long.parseLong(name.substring(getRowPrefix(scope).length())));
+    }
+
+    /** See replace-entities.lua. */
+    static byte[] encodeLeaseKey(EntityKey key) {
+        return encodeText("trimfan:lease:" + key.scope() + ":" + key.id());
     }
 
     static byte[] encodeLayoutField(long layoutId) {

@@ -31,7 +31,7 @@ final class ValkeyNode implements AutoCloseable {
     private final ReconnectingConnection hedgeConnection;
     private final ReconnectingConnection writeConnection;
     private final ValkeyConnector connector;
-    private final boolean rebuildable;
+    private final StoreUri.Valkey uri;
     private final ReadWindow readWindow = new ReadWindow();
     private final CommitHistory history = new CommitHistory();
     private final NodeMonitor monitor;
@@ -39,7 +39,7 @@ final class ValkeyNode implements AutoCloseable {
     private ValkeyNode(StoreUri.Valkey uri, ValkeyConnector connector) {
         this.connector = connector;
         address = uri.addresses().getFirst();
-        rebuildable = uri.rebuildable();
+        this.uri = uri;
         controlConnection = new ReconnectingConnection(() -> connector.openConnection(address, Timeouts.READ));
         readConnection = new ReconnectingConnection(() -> connector.openConnection(address, Timeouts.READ));
         hedgeConnection = new ReconnectingConnection(() -> connector.openConnection(address, Timeouts.READ));
@@ -87,7 +87,11 @@ final class ValkeyNode implements AutoCloseable {
     }
 
     boolean isRebuildable() {
-        return rebuildable;
+        return uri.rebuildable();
+    }
+
+    StoreUri.Valkey getUri() {
+        return uri;
     }
 
     ShardState getState() {

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.backend.LayoutCache;
@@ -21,22 +20,13 @@ record ValkeyWriter(
         ValkeyNode node, LayoutCache layouts, @Nullable AofSyncer aofSyncer) {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-    private static final Duration REPLICA_POLL_INTERVAL = Duration.ofMillis(200);
 
     /** Blocks until every replica has {@code changes}. */
     StoreBackend.Commit applyChanges(List<RowChange> changes) {
         WriteConnection server = connectPrimary();
-        ServerInfo info = server.awaitReply(server.connection().fetchInfo());
-        if (!node.isRebuildable()) {
-            info.findDurabilityProblem().ifPresent(problem -> {
-                throw new TrimfanException(
-                        Code.FAILED_PRECONDITION,
-                        "the feature store's server %s %s, or add durability=rebuildable to the store's URI if your"
-                                + " pipeline can write every row again",
-                        node.getAddress(),
-                        problem);
-            });
-        }
+        ServerInfo info = node.isRebuildable()
+                ? server.awaitReply(server.connection().fetchInfo())
+                : new DurabilityCheck(server, node.getUri()).awaitDurableServer();
         // Every commit asks, because the server may have been restored since the last.
         for (GroupLayout layout : layouts.addLayouts(changes)) {
             byte[] field = ValkeyKeys.encodeLayoutField(layout.getId());
@@ -81,39 +71,23 @@ record ValkeyWriter(
         if (node.isRebuildable()) {
             return;
         }
-        List<Long> reply = server.awaitReply(CommitHistory.recordCommit(server.connection(), info, 0));
+        List<String> replicas = server.awaitReply(KnownReplicas.recordReplicas(server.connection(), info));
+        List<Long> reply = server.awaitReply(CommitHistory.recordCommit(
+                server.connection(),
+                info,
+                Math.max(replicas.size(), info.listOnlineReplicas().size()),
+                0));
         long epoch = reply.get(0);
         long commitCount = reply.get(1);
         int replicaCount = reply.get(2).intValue();
-        waitForReplicas(server, info, replicaCount);
+        if (!node.getHistory().isLatestEpoch(epoch)) {
+            // The server may have lost its rows since the last poll, as in FLUSHALL.
+            server.awaitReply(node.getMonitor().requestPoll()).checkProven();
+        }
+        KnownReplicas.waitForReplicas(server, info, replicas, replicaCount);
         if (replicaCount > 0) {
             server.awaitReply(CommitHistory.recordReplication(server.connection(), epoch, commitCount));
         }
         node.getHistory().rememberCommits(epoch, commitCount);
-    }
-
-    /** A primary answers a write before it replicates it, and any replica may be promoted. */
-    private static void waitForReplicas(WriteConnection server, ServerInfo initialInfo, int recordedCount) {
-        int replicaCount = Math.max(recordedCount, initialInfo.getReplicaCount());
-        while (true) {
-            long acknowledgedCount = replicaCount == 0
-                    ? 0
-                    : server.awaitReply(
-                            server.getCommands().waitForReplication(replicaCount, REPLICA_POLL_INTERVAL.toMillis()));
-            ServerInfo info = server.awaitReply(server.connection().fetchReplicationInfo());
-            if (!info.isPrimarySince(initialInfo)) {
-                throw server.createFailure("was demoted during a write, which may be lost");
-            }
-            replicaCount = Math.max(recordedCount, info.getReplicaCount());
-            if (acknowledgedCount >= replicaCount) {
-                return;
-            }
-            if (server.hasTimedOut()) {
-                throw server.createFailure(
-                        ("replicated a write to %d of %d replicas within %d s; check its replicas, and run"
-                                        + " 'trimfan admin forget-store-replicas' if one is permanently lost")
-                                .formatted(acknowledgedCount, replicaCount, WriteConnection.TIMEOUT.toSeconds()));
-            }
-        }
     }
 }

@@ -2,12 +2,12 @@
 --
 -- KEYS[1]  the history: a hash with the commit count of each epoch, and the fields below
 -- ARGV[1]  the primary's replication ID. A restart or a promotion changes it, and so starts an epoch.
--- ARGV[2]  the number of replicas that are online
+-- ARGV[2]  the number of replicas that the commit waits for
 -- ARGV[3]  0, or the latest epoch that an operator has accepted as lost
 --
 -- epoch, replication_id  the current epoch, and the ID that started it
 -- floor                  commits of earlier epochs are no longer required
--- replicas               the most replicas that were online at a commit of this epoch
+-- replicas               the most replicas that a commit of this epoch has waited for
 local MAX_EPOCH_COUNT = 16
 local key, lostEpoch = KEYS[1], tonumber(ARGV[3])
 local epoch, id, replicas = unpack(redis.call('HMGET', key, 'epoch', 'replication_id', 'replicas'))

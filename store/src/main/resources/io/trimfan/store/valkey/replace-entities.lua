@@ -1,8 +1,13 @@
 -- Replaces each entity that is still as its writer read it, and returns for each whether it did (1 or 0).
 --
--- KEYS[1]  the sorted set of row keys by expiry time. Then per entity: the keys of its row and of its metadata.
--- ARGV     per entity: the expected row header (format version and revision), the expected metadata, the new row,
+-- KEYS[1]  the sorted set of row keys by expiry time. Then per entity: the keys of its row, its metadata and its lease.
+-- ARGV[1]  the writer's ticket, a number that is lower for a commit that began earlier
+-- ARGV[2]  the duration of a lease in milliseconds
+--          Then per entity: the expected row header (format version and revision), the expected metadata, the new row,
 --          the new metadata, and the expiry time. An empty string stands for none.
+--
+-- A writer that finds an entity changed takes its lease, which keeps later commits off the entity until the writer's next
+-- attempt. Otherwise a slow writer would never win against a stream of fast ones.
 local function storeValue(key, old, new)
   if new ~= '' then
     redis.call('SET', key, new)
@@ -12,11 +17,19 @@ local function storeValue(key, old, new)
 end
 
 local replaced = {}
-for i = 1, #ARGV / 5 do
-  local rowKey, metadataKey = KEYS[2 * i], KEYS[2 * i + 1]
-  local oldHeader, oldMetadata, row, metadata, expiry = unpack(ARGV, 5 * i - 4, 5 * i)
-  replaced[i] = 0
-  if redis.call('GETRANGE', rowKey, 0, 8) == oldHeader and (redis.call('GET', metadataKey) or '') == oldMetadata then
+for i = 1, (#ARGV - 2) / 5 do
+  local rowKey, metadataKey, leaseKey = unpack(KEYS, 3 * i - 1, 3 * i + 1)
+  local oldHeader, oldMetadata, row, metadata, expiry = unpack(ARGV, 5 * i - 2, 5 * i + 2)
+  local lease = redis.call('GET', leaseKey)
+  if lease and tonumber(lease) < tonumber(ARGV[1]) then
+    replaced[i] = 0
+  elseif redis.call('GETRANGE', rowKey, 0, 8) ~= oldHeader or (redis.call('GET', metadataKey) or '') ~= oldMetadata then
+    redis.call('SET', leaseKey, ARGV[1], 'PX', ARGV[2])
+    replaced[i] = 0
+  else
+    if lease == ARGV[1] then
+      redis.call('DEL', leaseKey)
+    end
     storeValue(rowKey, oldHeader, row)
     storeValue(metadataKey, oldMetadata, metadata)
     if expiry ~= '' then

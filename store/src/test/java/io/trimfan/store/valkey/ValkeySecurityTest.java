@@ -18,6 +18,7 @@ import io.trimfan.store.backend.StoreUri;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,10 +56,25 @@ class ValkeySecurityTest {
         return directory.resolve(name).toString();
     }
 
+    private Path writeSecretFile(String name, String text) throws IOException {
+        return Files.setPosixFilePermissions(
+                Files.writeString(directory.resolve(name), text), PosixFilePermissions.fromString("rw-r-----"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"password_file=FILE", "cert_file=FILE&key_file=FILE"})
+    void refusesWorldReadableSecret(String query) throws IOException {
+        Path file = Files.setPosixFilePermissions(
+                writeSecretFile("secret", SECRET), PosixFilePermissions.fromString("rw-r--r--"));
+
+        assertRefused(
+                () -> FeatureStore.open("rediss://127.0.0.1:1?" + query.replace("FILE", file.toString())), "chmod 600");
+    }
+
     @Test
     void authenticatesWithPasswordFile() throws IOException {
-        Path passwordFile = Files.writeString(directory.resolve("password"), SECRET + "\n");
-        Path userPasswordFile = Files.writeString(directory.resolve("user-password"), SECRET + "2");
+        Path passwordFile = writeSecretFile("password", SECRET + "\n");
+        Path userPasswordFile = writeSecretFile("user-password", SECRET + "2");
         try (ValkeyServer server = new ValkeyServer(
                 directory,
                 "--requirepass",
@@ -70,7 +86,8 @@ class ValkeySecurityTest {
                 "~trimfan:*",
                 "+@all",
                 "-@dangerous",
-                "+info")) {
+                "+info",
+                "+config|get")) {
             assertUsable(server.getUri() + "?password_file=" + passwordFile);
             assertUsable("redis://ranker@127.0.0.1:%d?password_file=%s".formatted(server.getPort(), userPasswordFile));
             assertRefused(() -> FeatureStore.open(server.getUri()), "NOAUTH");

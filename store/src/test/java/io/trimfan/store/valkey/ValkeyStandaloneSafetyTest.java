@@ -14,6 +14,7 @@ import io.trimfan.store.StallingProxy;
 import io.trimfan.store.backend.ShardState.Status;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     @AutoClose
@@ -44,6 +46,9 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     @ParameterizedTest
     @CsvSource({
         "appendonly no, set 'appendonly yes'",
+        "appendfsync everysec, set 'appendfsync always'",
+        "appendfsync no, set 'appendfsync always'",
+        "no-appendfsync-on-rewrite yes, set 'no-appendfsync-on-rewrite no'",
         "maxmemory 1gb maxmemory-policy allkeys-lru, set 'maxmemory-policy noeviction'"
     })
     void serverThatCanLoseRowsTakesNoWriteUnlessStoreIsRebuildable(String setting, String expectedAdvice)
@@ -78,6 +83,94 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
 
         assertThat(write).succeedsWithin(ValkeyServer.TIMEOUT);
         assertThat(replica.runCommand("EXISTS trimfan:candidate:2")).isEqualTo(":1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void disconnectedReplicaIsWaitedForAfterRestartOfPrimary(boolean writesBeforeDisconnection) throws IOException {
+        writeRow(1);
+        startReplica();
+        if (writesBeforeDisconnection) {
+            writeRow(1);
+        } else {
+            primary.waitForReply("EXISTS trimfan:replicas:v1", ":1");
+        }
+        replica.killProcess();
+        primary.killProcess();
+        primary.startProcess();
+        reopenStore(primary.getUri());
+
+        CompletableFuture<long[]> write = startWrite(2);
+        waitUntilWriterWaits(primary, write);
+        replica.startProcess();
+
+        assertThat(write).succeedsWithin(ValkeyServer.TIMEOUT);
+        assertThat(replica.runCommand("EXISTS trimfan:candidate:2")).isEqualTo(":1");
+    }
+
+    @Test
+    void otherReplicaDoesNotReplaceDisconnectedOne() throws IOException {
+        startReplica();
+        writeRow(1);
+        replica.killProcess();
+        primary.waitUntilReplyContains("INFO replication", "connected_slaves:0");
+        try (ValkeyServer other = new ValkeyServer(
+                directory.resolve("other"), "--replicaof", "127.0.0.1", Integer.toString(primary.getPort()))) {
+            primary.waitUntilReplyContains("INFO replication", "state=online");
+
+            CompletableFuture<long[]> write = startWrite(2);
+            other.waitForReply("EXISTS trimfan:candidate:2", ":1");
+            await().during(Duration.ofSeconds(2)).until(() -> !write.isDone());
+            replica.startProcess();
+
+            assertThat(write).succeedsWithin(ValkeyServer.TIMEOUT);
+            assertThat(replica.runCommand("EXISTS trimfan:candidate:2")).isEqualTo(":1");
+        }
+    }
+
+    @Test
+    void serverThatDeniesConfigGetTakesWritesOnlyWithConfigCheckOff() throws IOException {
+        primary.runOkCommand("ACL SETUSER default -config");
+        assertFailure(startWrite(1), Code.FAILED_PRECONDITION, "config_check=off");
+
+        reopenStore(primary.getUri() + "?config_check=off");
+
+        assertThat(writeRow(1)).isEqualTo(fetchRevision(1));
+    }
+
+    @Test
+    void writeSurvivesCrashDuringFirstAofRewrite() throws IOException {
+        writeRow(1);
+        primary.runOkCommand("CONFIG SET appendonly no rdb-key-save-delay 500000");
+        primary.runOkCommand("CONFIG SET appendonly yes");
+
+        writeRow(2);
+        primary.killProcess();
+        primary.startProcess();
+
+        assertThat(primary.runCommand("EXISTS trimfan:candidate:2")).isEqualTo(":1");
+    }
+
+    @Test
+    void laterAofRewriteDelaysNoWrite() throws IOException {
+        primary.runOkCommand("CONFIG SET rdb-key-save-delay 20000000");
+        writeRow(1);
+        assertThat(primary.runCommand("BGREWRITEAOF")).contains("started");
+        reopenStore(primary.getUri());
+
+        writeRow(2);
+
+        assertThat(primary.runCommand("INFO persistence")).contains("aof_rewrite_in_progress:1");
+        // Ends the server's child process.
+        primary.runOkCommand("CONFIG SET appendonly no");
+    }
+
+    @Test
+    void writeDirectlyAfterFlushIsNotAcknowledged() throws IOException {
+        writeRow(1);
+        primary.runOkCommand("FLUSHALL");
+
+        assertFailure(startWrite(2), Code.UNAVAILABLE, "lacks acknowledged writes");
     }
 
     @Test
