@@ -141,7 +141,12 @@ final class ScoringRequest implements FanOut.Listener {
         RowLookup user = lookup.user();
         RowLookup candidates = lookup.candidates();
         CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
-        var _ = fetch.thenRun(() -> context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos));
+        var _ = fetch.thenRun(() -> {
+            // An outage fails fetches after varying times, which would look like a growing queue.
+            if (user.isAnswered() && candidates.isAnswered()) {
+                context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos);
+            }
+        });
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
         long maxWaitNanos = (responseDueNanos - startNanos) * 2 / 3;
         getWorker()

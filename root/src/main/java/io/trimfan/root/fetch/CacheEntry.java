@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param row null if the store had no such entity
  * @param currentNanos the latest time at which the entry is known to have been current. Its age counts from then.
  * @param ttlEndNanos when a group may expire in the store, or {@link #NO_TTL}. From then on the entry counts as changed,
- *     since the change feed lags when many rows expire at once.
+ *     since the change feed lags when many rows expire at once. Unlike a changed entry, it never stands in for a failed fetch.
  */
 record CacheEntry(@Nullable Row row, long currentNanos, State state, long ttlEndNanos) {
     static final long NO_TTL = Long.MAX_VALUE;
@@ -39,7 +39,8 @@ record CacheEntry(@Nullable Row row, long currentNanos, State state, long ttlEnd
     }
 
     boolean isExpired(long nowNanos) {
-        return nowNanos - currentNanos >= MAX_AGE_NANOS;
+        return nowNanos - currentNanos >= MAX_AGE_NANOS
+                || (ttlEndNanos != NO_TTL && nowNanos - ttlEndNanos >= MAX_CHANGED_AGE_NANOS);
     }
 
     boolean isOverdue(long nowNanos) {

@@ -1,5 +1,6 @@
 package io.trimfan.root.fetch;
 
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.store.backend.StoreFutures;
@@ -50,6 +51,17 @@ public final class RowLookup {
         return StoreFutures.combineAll(misses.stream().map(miss -> miss.row.entry));
     }
 
+    /** Whether the store has answered every miss of a completed lookup. A malformed row is an answer. */
+    public boolean isAnswered() {
+        for (Miss miss : misses) {
+            Throwable failure = miss.row.failure;
+            if (failure != null && StoreFutures.translateFailure(failure).getCode() != Code.DATA_LOSS) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns why {@link #collectRows} lists failed rows. */
     public String describeFailure() {
         return misses.stream()
@@ -68,7 +80,7 @@ public final class RowLookup {
             if (entry != null && !entry.isExpired(startNanos)) {
                 rows[miss.index] = entry.row();
                 // What a stale replica lacks may have been written since.
-                if (miss.row.startNanos - entry.currentNanos() >= CacheEntry.MAX_ABSENCE_AGE_NANOS
+                if (startNanos - entry.currentNanos() >= CacheEntry.MAX_ABSENCE_AGE_NANOS
                         && !entry.hasGroups(miss.row.key.scope(), groups)) {
                     failedIndexes.set(miss.index);
                 }

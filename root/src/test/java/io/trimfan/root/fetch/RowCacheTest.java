@@ -286,6 +286,43 @@ class RowCacheTest {
         assertThat(lookUpRows(0, 1).getMissCount()).isZero();
     }
 
+    @Test
+    void rowIsNotServedAfterItsTtlWhenItsFetchFails() {
+        readFactory = row -> new RowRead(row, 0, false, SECONDS.toMillis(3), null);
+        lookUpRows(0, 1);
+        completeFetches(7);
+
+        RowLookup lookup = lookUpRows(SECONDS.toNanos(5), 1);
+        fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
+
+        FetchedRows fetched = lookup.collectRows();
+        assertThat(fetched.rows()).containsOnlyNulls();
+        assertThat(fetched.failedIndexes().get(0)).isTrue();
+    }
+
+    @Test
+    void rowFromALaggingReplicaIsNotServedAfterItsTtl() {
+        readFactory = row -> new RowRead(row, SECONDS.toNanos(10), false, SECONDS.toMillis(8), null);
+        RowLookup lookup = lookUpRows(0, 1);
+        completeFetches(7);
+
+        FetchedRows fetched = lookup.collectRows();
+        assertThat(fetched.rows()).containsOnlyNulls();
+        assertThat(fetched.failedIndexes().get(0)).isTrue();
+    }
+
+    @Test
+    void sharedFetchDoesNotExtendTheAgeOfAnAbsence() {
+        readFactory = row -> new RowRead(row, MILLISECONDS.toNanos(700), false, StoredEntity.NEVER, null);
+        RowLookup first = lookUpRows(0, 1);
+        RowLookup second = lookUpRows(MILLISECONDS.toNanos(700), 1);
+        assertThat(fetches).hasSize(1);
+        fetches.getLast().result.complete(new Row[1]);
+
+        assertThat(first.collectRows().failedIndexes().get(0)).isFalse();
+        assertThat(second.collectRows().failedIndexes().get(0)).isTrue();
+    }
+
     @CanIgnoreReturnValue
     private RowLookup lookUpRows(long nowNanos, long... ids) {
         return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, ValueDemand.ALWAYS, nowNanos);

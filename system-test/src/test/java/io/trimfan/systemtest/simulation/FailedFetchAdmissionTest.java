@@ -1,7 +1,9 @@
 package io.trimfan.systemtest.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.feature.Scope;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import org.junit.jupiter.api.AutoClose;
@@ -36,6 +38,15 @@ class FailedFetchAdmissionTest {
         assertThat(countRefusalsUnderLoad()).isZero();
     }
 
+    @Test
+    void fetchesThatFailEverLaterCauseNoRefusal() {
+        cluster.store.stalled = false;
+        cluster.store.failsAfterDelay = true;
+        cluster.store.userFetchNanos = MILLISECONDS.toNanos(2 * REQUEST_INTERVAL_MILLIS);
+
+        assertThat(countRefusalsUnderLoad()).isZero();
+    }
+
     /** The fetch ends before the response is due with the shorter delay, and after it with the longer one. */
     @ParameterizedTest
     @ValueSource(ints = {20, 50})
@@ -53,8 +64,10 @@ class FailedFetchAdmissionTest {
             if (permit == null) {
                 refusalCount++;
             } else {
-                var _ = root.engine()
-                        .score(new CheckedRequest(cluster, ScoreQuery.DEFAULT_TIMEOUT, 8).getQuery(), permit);
+                ScoreQuery query = new CheckedRequest(cluster, ScoreQuery.DEFAULT_TIMEOUT, 8).getQuery();
+                // Otherwise requests would share the pending fetches of a few users.
+                root.engine().invalidateRows(Scope.USER, new long[] {query.userId()});
+                var _ = root.engine().score(query, permit);
             }
             cluster.events.advanceMillis(REQUEST_INTERVAL_MILLIS);
         }

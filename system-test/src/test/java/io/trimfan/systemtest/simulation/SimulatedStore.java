@@ -37,6 +37,8 @@ final class SimulatedStore implements RowSource {
     boolean stalled;
     /** Whether only the fetches of candidates hang. */
     boolean areCandidatesStalled;
+    /** Whether every fetch fails at the time at which it would have been answered. */
+    boolean failsAfterDelay;
     /** Whether any fetch has met a store that was stalled or unavailable. */
     boolean hasFailedFetch;
     /** Whether the feed is like that of the replicated store, and not like those of SQLite and Valkey. */
@@ -167,6 +169,8 @@ final class SimulatedStore implements RowSource {
         CompletableFuture<Row[]> result = new CompletableFuture<>();
         idleNanos = Math.max(idleNanos, events.getNanoTime()) + (scope == Scope.USER ? userFetchNanos : 0);
         events.scheduleAt(idleNanos + 1_000_000L * random.nextInt(4), () -> result.complete(rows));
-        return result;
+        return failsAfterDelay
+                ? result.thenCompose(_ -> CompletableFuture.failedFuture(new IOException("the fetch timed out")))
+                : result;
     }
 }
