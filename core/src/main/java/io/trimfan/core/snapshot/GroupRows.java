@@ -44,7 +44,7 @@ final class GroupRows {
             }
             // Nearly all rows have one shape, so the group is looked up once for a run of them.
             int firstIndex = index++;
-            while (index < count && hasShape(storedRows[index], row)) {
+            while (index < count && hasShape(storedRows[index], row, groupName)) {
                 index++;
             }
             int groupIndex = row.indexOfGroup(groupName);
@@ -73,8 +73,8 @@ final class GroupRows {
         return entities.length == arrays.length ? rows : rows.selectRows(entities);
     }
 
-    private static boolean hasShape(@Nullable Row row, Row example) {
-        return row != null && row.hasSameShape(example);
+    private static boolean hasShape(@Nullable Row row, Row example, String groupName) {
+        return row != null && row.hasSameShape(example) && !row.getStaleGroups().contains(groupName);
     }
 
     private void locateGroups() {

@@ -75,6 +75,11 @@ final class Attempt implements AttemptListener {
         return connection;
     }
 
+    /** Returns the signature for which the frames select their candidates. */
+    Signature getSignature() {
+        return target.signature();
+    }
+
     boolean isPending() {
         return pending;
     }

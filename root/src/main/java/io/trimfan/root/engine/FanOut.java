@@ -188,7 +188,7 @@ final class FanOut implements PartitionCall.Listener {
     private void scheduleCheck(long delayNanos) {
         long nowNanos = getNanoTime();
         long checkNanos = nowNanos + Math.min(delayNanos, input.responseDueNanos() - nowNanos);
-        timer = worker.scheduler().schedule(checkNanos - nowNanos, () -> checkProgress(checkNanos));
+        timer = worker.scheduler().schedule(checkNanos - nowNanos, () -> runStep(() -> checkProgress(checkNanos)));
     }
 
     // Lateness is judged as of the scheduled time, since only the answers that had arrived by then are sure to be read.

@@ -162,6 +162,11 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         FrameSender.SentFrame frame = attempt.getLatestFrame();
+        if (!frame.content().unscored().isEmpty() && !modelSignature.equals(attempt.getSignature())) {
+            // Another version has scored an untrimmed frame, and may have the features of the candidates that it omits.
+            onSignatureMismatch(attempt, modelSignature);
+            return;
+        }
         answerNanos = context.scheduler().getNanoTime();
         scoringNanos = reply.scoringNanos();
         result = frame.content()
@@ -221,6 +226,11 @@ final class PartitionCall implements Attempt.Listener {
         if (done) {
             return;
         }
+        // Selecting a transfer reads rows, so the snapshot must cover the signature by then.
+        if (!listener.prepareSend(version.signature())) {
+            failIfIdle(Reason.DEADLINE_EXCEEDED);
+            return;
+        }
         long startNanos = context.getNanoTime();
         ByteBudget.Account account = connection
                 .getByteBudget()
@@ -235,11 +245,6 @@ final class PartitionCall implements Attempt.Listener {
                         target.partition(), connection, version.signature(), account, context.payloads(), startNanos);
         if (kind == AttemptKind.HEDGE && !tryPayForHedge(transfer, account)) {
             account.close();
-            return;
-        }
-        if (!listener.prepareSend(version.signature())) {
-            account.close();
-            failIfIdle(Reason.DEADLINE_EXCEEDED);
             return;
         }
         Attempt attempt = new Attempt(context, connection, version, kind, transfer, account, this);

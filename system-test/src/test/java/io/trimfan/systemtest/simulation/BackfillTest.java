@@ -1,14 +1,18 @@
 package io.trimfan.systemtest.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +110,44 @@ class BackfillTest {
 
         assertThat(cluster.sumRootCounters("trimfan.root.cache.misses")).isEqualTo(missCount);
         assertThat(countInsertedRows("p2-0") - insertedCount).isBetween(4.0, 30.0);
+    }
+
+    @Test
+    void rolloutOnAGroupThatIsBeingRewrittenFailsNoRequest() {
+        cluster.store.backfillGroup(group);
+        // A fetch that spans a leaf's announcement has rows whose new group is stale.
+        cluster.store.userFetchNanos = MILLISECONDS.toNanos(8);
+        // The first partition is sent to first.
+        cluster.getLeafProcess("p0-1").crash();
+        for (int rollout = 0; rollout < 12; rollout++) {
+            boolean readsGroup = rollout % 2 == 0;
+            fixture.candidateIds.forEach(fixture::invalidateCandidates);
+            runCompleteTraffic(300);
+            fixture.candidateIds.stream()
+                    .filter(id -> id % 2 == 0)
+                    .forEach(id -> cluster.store.writeGroup(GroupLayout.of(group), id));
+            cluster.events.advanceMillis(500);
+            cluster.registry.promoteCanary("click");
+            cluster.registry.startCanary(
+                    "click",
+                    cluster.registry.publishVersion(
+                            "click", feature -> readsGroup || !feature.group().equals(group.name())),
+                    100);
+            for (int millis = 0; millis < 400; millis += 10) {
+                cluster.events.scheduleAfterMillis(millis, () -> {
+                    SimulatedCluster.Root root = cluster.roots.getFirst();
+                    root.engine()
+                            .invalidateRows(
+                                    Scope.USER,
+                                    LongStream.range(0, SimulatedStore.ENTITY_COUNT)
+                                            .toArray());
+                    cluster.sendRequest(root, ScoreQuery.DEFAULT_TIMEOUT);
+                });
+            }
+            cluster.events.advanceMillis(1000);
+        }
+
+        assertThat(cluster.results).allMatch(CheckedRequest::isComplete);
     }
 
     /** Moves partition p2 to a version that reads the group, and returns that version. */

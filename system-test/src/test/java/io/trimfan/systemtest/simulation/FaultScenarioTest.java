@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.snapshot.Unscored;
@@ -33,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -442,5 +446,30 @@ class FaultScenarioTest {
                     .extracting(result -> result.results().getLast().version())
                     .containsOnly(version);
         }
+    }
+
+    @Test
+    void untrimmedResultListsTheCandidatesThatItsOwnVersionCannotScore() {
+        cluster.trimming = false;
+        cluster.restartRoot(0);
+        FeatureGroup group = cluster.registry.addGroup(Feature.of("quality", Scope.CANDIDATE, ValueType.INT32));
+        LongStream.range(0, SimulatedStore.ENTITY_COUNT / 2)
+                .forEach(id -> cluster.store.writeGroup(GroupLayout.of(group), id));
+        for (int rollout = 0; rollout < 10; rollout++) {
+            cluster.registry.startCanary("share", cluster.registry.publishVersion("share", group.features()), 100);
+            cluster.events.advanceMillis(1000);
+            cluster.registry.rollBack(
+                    "share",
+                    cluster.registry.getState().deployments().get("share").stableVersion());
+            for (int millis = 0; millis < 300; millis += 2) {
+                cluster.events.scheduleAfterMillis(
+                        millis, () -> cluster.sendRequest(cluster.roots.getFirst(), ScoreQuery.DEFAULT_TIMEOUT));
+            }
+            cluster.events.advanceMillis(1000);
+        }
+
+        assertThat(cluster.results)
+                .hasSize(1500)
+                .allMatch(result -> result.missingPartitions().isEmpty());
     }
 }
