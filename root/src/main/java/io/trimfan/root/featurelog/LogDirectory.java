@@ -5,9 +5,15 @@ import io.micrometer.core.instrument.Counter;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -33,7 +39,7 @@ final class LogDirectory {
 
     /** The file that is being written. */
     final class OpenFile {
-        private final FileOutputStream file = new FileOutputStream(openPath.toFile());
+        private final FileOutputStream file = openLockedFile();
         private final CountingOutputStream counter = new CountingOutputStream(file);
         private final GZIPOutputStream output = new GZIPOutputStream(counter, BUFFER_BYTES) {
             {
@@ -54,10 +60,10 @@ final class LogDirectory {
         void publish() throws IOException {
             output.finish();
             file.getFD().sync();
-            output.close();
             String name = "served-v%d-%s-%s.jsonl.gz"
                     .formatted(ServedRequest.FORMAT_VERSION, TIME_FORMAT.format(Instant.now()), rootId);
             Files.move(openPath, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            output.close();
         }
 
         void discard() throws IOException {
@@ -76,16 +82,44 @@ final class LogDirectory {
     private final long maxFileBytes;
     private final Counter deletedFiles;
 
-    /** Fails unless the directory is writable. Removes the file that a crash has left unfinished. */
+    /** Fails unless the directory is writable. Removes the files that crashes have left unfinished. */
     LogDirectory(FeatureLogOptions options, String rootId, Counter deletedFiles) throws IOException {
         this.rootId = rootId;
         this.deletedFiles = deletedFiles;
         directory = options.directory();
-        openPath = directory.resolve(".served-" + rootId + ".tmp");
+        // A predecessor with the same ID may still be finishing its file. No ID has an '@'.
+        openPath = directory.resolve(".served-%s@%x.tmp".formatted(rootId, new SecureRandom().nextLong()));
         ownName = Pattern.compile("served-v\\d+-\\d{8}T\\d{12}Z-" + Pattern.quote(rootId) + "\\.jsonl\\.gz");
         maxTotalBytes = (long) options.maxMegabytes() << 20;
         maxFileBytes = Math.min(MAX_FILE_BYTES, maxTotalBytes / MIN_FILE_COUNT);
         openFile().discard();
+        deleteAbandonedFiles();
+    }
+
+    private FileOutputStream openLockedFile() throws IOException {
+        FileOutputStream file = new FileOutputStream(openPath.toFile());
+        try {
+            var _ = file.getChannel().lock();
+            return file;
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** A running root locks its file before it writes the first byte. */
+    private void deleteAbandonedFiles() throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, ".served-" + rootId + "@*.tmp")) {
+            for (Path file : files) {
+                try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                    if (channel.size() > 0 && channel.tryLock() != null) {
+                        Files.delete(file);
+                    }
+                } catch (NoSuchFileException | OverlappingFileLockException _) {
+                    // Its writer has published it, or runs in this process.
+                }
+            }
+        }
     }
 
     OpenFile openFile() throws IOException {

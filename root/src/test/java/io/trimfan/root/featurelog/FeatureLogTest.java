@@ -39,7 +39,7 @@ class FeatureLogTest {
 
     @Test
     void fileHasOneLinePerRankedCandidateAndAppearsOnlyWhenWhole() throws Exception {
-        Files.writeString(directory.resolve(".served-r0.tmp"), "left by a crash");
+        Files.writeString(directory.resolve(".served-r0@1f.tmp"), "left by a crash");
         Ranking ranking = new Ranking(List.of(new Ranking.Candidate(1, 6, 1.5)), List.of(2), List.of("p0"), List.of());
         try (FeatureLog log = openLog(1, Candidates.RANKED)) {
             log.submitRequest("feed \"1\"\n", createResult(4, 6, -1), ranking, FakeScoringService.CATALOG);
@@ -149,6 +149,21 @@ class FeatureLogTest {
                     .isBetween(9_050L, 10_950L);
         }
         assertThatThrownBy(() -> openLog(5, Candidates.ALL)).hasMessageContaining("feature-log-sample=5.0");
+    }
+
+    @Test
+    void successorKeepsTheOpenFileOfARootThatIsStillStopping() throws Exception {
+        try (FeatureLog log = openLog(1, Candidates.ALL)) {
+            submitRequest(log, createResult(1));
+            writer.submit(() -> {}).get();
+            try (FeatureLog successor = new FeatureLog(
+                    new FeatureLogOptions(directory, 1, Candidates.ALL, 1, Duration.ofHours(1)), "r0", registry)) {
+                submitRequest(successor, createResult(2));
+            }
+        }
+
+        assertThat(readLines()).hasSize(2);
+        assertThat(countRequests("WRITE_FAILED")).isZero();
     }
 
     private FeatureLog openLog(double sampleFraction, Candidates candidates) {
