@@ -6,6 +6,7 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
 
@@ -23,6 +24,11 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
 
     @Override
     public ExecutionStatus configure(LoggerContext context) {
+        configureContext(context, isNode);
+        return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+    }
+
+    static void configureContext(LoggerContext context, boolean forNode) {
         PatternLayoutEncoder encoder = new PatternLayoutEncoder();
         encoder.setContext(context);
         encoder.setPattern("%d{\"yyyy-MM-dd'T'HH:mm:ss.SSSX\", UTC} %-5level %logger{0}: %msg%n");
@@ -35,15 +41,18 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         appender.start();
 
         Logger rootLogger = context.getLogger(Logger.ROOT_LOGGER_NAME);
-        rootLogger.addAppender(appender);
+        Appender<ILoggingEvent> output = forNode ? new NonBlockingAppender(appender) : appender;
+        output.setContext(context);
+        output.start();
+        rootLogger.addAppender(output);
         // A command reports a library's failure as its own error, so the library's log would repeat it.
-        rootLogger.setLevel(Level.toLevel(System.getenv("TRIMFAN_LIBRARY_LOG_LEVEL"), isNode ? Level.WARN : Level.OFF));
+        rootLogger.setLevel(
+                Level.toLevel(System.getenv("TRIMFAN_LIBRARY_LOG_LEVEL"), forNode ? Level.WARN : Level.OFF));
         context.getLogger("io.trimfan")
-                .setLevel(Level.toLevel(System.getenv("TRIMFAN_LOG_LEVEL"), isNode ? Level.INFO : Level.WARN));
+                .setLevel(Level.toLevel(System.getenv("TRIMFAN_LOG_LEVEL"), forNode ? Level.INFO : Level.WARN));
         // Without a quorum, it warns of every connection attempt: over 1,000 per second from 950 nodes.
         context.getLogger("org.apache.zookeeper.server.NIOServerCnxn").setLevel(Level.ERROR);
         // It prints a stack trace every second while a store node is down, which the store reports in one line.
         context.getLogger("org.apache.ratis.server.leader.LogAppender").setLevel(Level.ERROR);
-        return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 }
