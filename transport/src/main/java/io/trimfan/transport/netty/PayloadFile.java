@@ -7,6 +7,7 @@ import com.google.common.io.Closer;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import io.trimfan.transport.Frame;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
@@ -36,6 +37,9 @@ final class PayloadFile implements AutoCloseable {
     private final MemorySegment memory;
     private final BitSet usedBlocks = new BitSet(SIZE / BLOCK_SIZE);
     private final Closer resources = Closer.create();
+    private int extentCount;
+    private int abandonedBytes;
+    private boolean isRetired;
 
     /** Fails if the kernel provides no huge pages. Without them, some kernels take longer to pass pages than to copy. */
     @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
@@ -74,17 +78,36 @@ final class PayloadFile implements AutoCloseable {
             return null;
         }
         usedBlocks.set(firstBlock, firstBlock + blockCount);
+        extentCount++;
         return new Extent(firstBlock * BLOCK_SIZE, size);
     }
 
+    /** Returns the size of the ranges that cannot be allocated again; see {@link Extent#abandonRange}. */
+    int getAbandonedBytes() {
+        return abandonedBytes;
+    }
+
+    /** Closes the file once its last extent has been released. The caller must allocate no more. */
+    void closeWhenUnused() {
+        isRetired = true;
+        if (extentCount == 0) {
+            close();
+        }
+    }
+
     @Override
-    public void close() throws IOException {
-        resources.close();
+    public void close() {
+        try {
+            resources.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A range of the file, which becomes free with the release of its last reference. */
     final class Extent extends UnpooledDirectByteBuf {
         private final int fileOffset;
+        private boolean isAbandoned;
 
         private Extent(int fileOffset, int size) {
             super(Frame.ALLOCATOR, memory.asSlice(fileOffset, size).asByteBuffer(), size);
@@ -99,9 +122,23 @@ final class PayloadFile implements AutoCloseable {
             return fileOffset;
         }
 
+        /** Excludes this range from later allocations, because a socket may read its pages at any later time. */
+        void abandonRange() {
+            if (!isAbandoned) {
+                isAbandoned = true;
+                abandonedBytes += capacity();
+            }
+        }
+
         @Override
         protected void deallocate() {
-            usedBlocks.clear(fileOffset / BLOCK_SIZE, Math.ceilDiv(fileOffset + capacity(), BLOCK_SIZE));
+            if (!isAbandoned) {
+                usedBlocks.clear(fileOffset / BLOCK_SIZE, Math.ceilDiv(fileOffset + capacity(), BLOCK_SIZE));
+            }
+            extentCount--;
+            if (isRetired) {
+                closeWhenUnused();
+            }
         }
     }
 }

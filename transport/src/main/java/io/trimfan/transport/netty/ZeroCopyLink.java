@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Decorates a root's link, and its listener, to send payloads that are in a {@link PayloadFile} without a copy.
  *
  * <p>The kernel reads a payload's pages until the leaf has received them, so each stays allocated until its answer
- * arrives. Closing frees them early. A leaf that still reads such a frame finds that its checksum does not match.
+ * arrives. The payloads that are unanswered when the link closes are never overwritten: a leaf that resumes after a
+ * pause still reads them, and would report corrupt frames.
  */
 final class ZeroCopyLink implements Link, LinkListener {
     private final UnixChannel channel;
@@ -92,7 +93,12 @@ final class ZeroCopyLink implements Link, LinkListener {
 
     @Override
     public void onClose(@Nullable Throwable cause) {
-        retainedPayloads.forEach(ByteBuf::release);
+        for (ByteBuf payload : retainedPayloads) {
+            if (payload instanceof PayloadFile.Extent extent) {
+                extent.abandonRange();
+            }
+            payload.release();
+        }
         retainedPayloads.clear();
         listener.onClose(cause);
     }

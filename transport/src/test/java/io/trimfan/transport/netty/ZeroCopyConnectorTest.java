@@ -2,6 +2,7 @@ package io.trimfan.transport.netty;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.net.HostAndPort;
@@ -46,6 +47,7 @@ class ZeroCopyConnectorTest {
             ZeroCopyConnector.wrapIfSupported(new NettyConnector(worker, null, CongestionControl.SYSTEM), senders);
     private final int port = LinkServer.listen(leafLoops, HostAndPort.fromParts("127.0.0.1", 0), null, LeafEnd::new);
     private final CompletableFuture<Void> leafResumption = new CompletableFuture<>();
+    private final CompletableFuture<Void> firstLeafRequest = new CompletableFuture<>();
 
     @AfterEach
     void stopThreads() {
@@ -88,21 +90,44 @@ class ZeroCopyConnectorTest {
     }
 
     @Test
-    void closingALinkFreesItsUnansweredPayloads() {
+    void pausedLeafReadsIntactFramesFromAClosedLink() {
         assumeTrue(connector instanceof ZeroCopyConnector);
         RootEnd root = connectRoot();
         pauseLeaf();
-        sendBatch(() -> root.sendRequest(100_000));
-        assertThat(isFileEmpty()).isFalse();
-
-        sendBatch(() -> {
-            root.sendRequest(100_000);
-            root.link.join().close();
-            root.sendRequest(100_000);
-        });
+        sendBatch(() -> root.sendRequest(ZeroCopyConnector.MIN_PAYLOAD_SIZE));
+        sendBatch(() -> root.link.join().close());
         root.closure.join();
 
-        assertThat(isFileEmpty()).isTrue();
+        sendBatch(() -> connector
+                .createPayload(1 << 20, target -> target.fill((byte) 0))
+                .release());
+        leafResumption.complete(null);
+
+        assertThat(firstLeafRequest).succeedsWithin(30, SECONDS);
+    }
+
+    @Test
+    void fileIsReplacedAfterLinksCloseWithUnansweredPayloads() throws InterruptedException {
+        assumeTrue(connector instanceof ZeroCopyConnector);
+        RootEnd openRoot = connectRoot();
+        List<RootEnd> closedRoots = Stream.generate(this::connectRoot).limit(5).toList();
+        pauseLeaf();
+        sendBatch(() -> openRoot.sendRequest(PayloadFile.SIZE / 2));
+        for (RootEnd root : closedRoots) {
+            assertThat(isFileEmpty()).isFalse();
+            sendBatch(() -> {
+                root.sendRequest(PayloadFile.SIZE / 16);
+                root.link.join().close();
+                root.sendRequest(100_000);
+            });
+            root.closure.join();
+        }
+
+        await().atMost(30, SECONDS).until(this::isFileEmpty);
+
+        // The rest of this link's frame is still in the replaced file.
+        leafResumption.complete(null);
+        openRoot.assertRequestsAnswered();
     }
 
     private RootEnd connectRoot() {
@@ -174,7 +199,7 @@ class ZeroCopyConnectorTest {
         }
     }
 
-    private static final class LeafEnd implements LinkListener {
+    private final class LeafEnd implements LinkListener {
         private Link link;
 
         @Override
@@ -185,11 +210,14 @@ class ZeroCopyConnectorTest {
         @Override
         public void onMessage(Message message, int frameLength) {
             if (message instanceof ScoreRequest request) {
+                firstLeafRequest.complete(null);
                 link.send(new Rejection(request.requestId(), RejectionReason.NOT_SERVING));
             }
         }
 
         @Override
-        public void onClose(Throwable cause) {}
+        public void onClose(Throwable cause) {
+            firstLeafRequest.completeExceptionally(new AssertionError("the link closed before a request", cause));
+        }
     }
 }
