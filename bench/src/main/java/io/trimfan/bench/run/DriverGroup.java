@@ -16,6 +16,7 @@ import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -23,6 +24,8 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -40,6 +43,7 @@ public final class DriverGroup implements AutoCloseable {
     private final DrivePlan plan;
     private final byte[] expectedAuthorization;
     private final HttpServer server;
+    private final ExecutorService handlerExecutor = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicInteger lastDriverIndex = new AtomicInteger();
     private final Semaphore arrivals = new Semaphore(0);
     private final CompletableFuture<Double> origin = new CompletableFuture<>();
@@ -59,7 +63,7 @@ public final class DriverGroup implements AutoCloseable {
             arrivals.release();
             return trialJson.join();
         });
-        server.setExecutor(Thread::startVirtualThread);
+        server.setExecutor(handlerExecutor);
         server.start();
     }
 
@@ -116,7 +120,8 @@ public final class DriverGroup implements AutoCloseable {
             }
             try (exchange) {
                 exchange.sendResponseHeaders(status, body.length);
-                exchange.getResponseBody().write(body);
+                // In chunks, because the server copies each write, and a history can have tens of megabytes.
+                new ByteArrayInputStream(body).transferTo(exchange.getResponseBody());
             }
         });
     }
@@ -126,6 +131,9 @@ public final class DriverGroup implements AutoCloseable {
     public void close() {
         origin.cancel(false);
         trialJson.cancel(false);
-        server.stop((int) JOIN_TIMEOUT.toSeconds());
+        // With a delay, HttpServer.stop sometimes waits for all of it although the last exchange has ended.
+        handlerExecutor.shutdown();
+        var _ = Uninterruptibles.awaitTerminationUninterruptibly(handlerExecutor, JOIN_TIMEOUT);
+        server.stop(0);
     }
 }
