@@ -2,6 +2,7 @@ package io.trimfan.root.api;
 
 import com.google.common.net.HostAndPort;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServerListener;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.api.v1.FeaturesGrpc;
@@ -29,11 +30,16 @@ import io.trimfan.store.FeatureStore;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A root's client port, which serves gRPC, HTTP/JSON, health, metrics and the status page. */
 public final class ApiServer implements AutoCloseable {
+    private static final int DECODER_THREAD_COUNT = 4;
+
     private final ClientPort port;
     private final AtomicBoolean draining;
 
@@ -103,14 +109,26 @@ public final class ApiServer implements AutoCloseable {
             MeterRegistry registry,
             TrafficWindow traffic) {
         Map<Role, MemoryBudget> byteBudgets = new EnumMap<>(Role.class);
+        // Each role has its own threads, so that a batch write never delays a scoring request.
+        Map<Role, Executor> decoderPools = new EnumMap<>(Role.class);
         for (ApiMethod method : methods) {
             MemoryBudget byteBudget = byteBudgets.computeIfAbsent(method.role(), _ -> RootMemory.createBodyBudget());
+            Executor decoders = decoderPools.computeIfAbsent(method.role(), _ -> createDecoderPool(builder));
             for (ApiCodec codec : List.of(GrpcCodec.INSTANCE, JsonCodec.INSTANCE)) {
                 builder.route()
                         .post(codec.getPath(method))
-                        .build(new UnaryEndpoint(method, codec, authorizer, byteBudget, registry, traffic));
+                        .build(new UnaryEndpoint(method, codec, authorizer, byteBudget, decoders, registry, traffic));
             }
         }
+    }
+
+    private static Executor createDecoderPool(ServerBuilder builder) {
+        ExecutorService pool = Executors.newFixedThreadPool(
+                DECODER_THREAD_COUNT,
+                Thread.ofPlatform().name("api-decoder-", 0).daemon().factory());
+        builder.serverListener(
+                ServerListener.builder().whenStopped(_ -> pool.shutdown()).build());
+        return pool;
     }
 
     public int getPort() {

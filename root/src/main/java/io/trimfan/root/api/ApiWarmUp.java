@@ -28,7 +28,6 @@ import io.trimfan.root.status.TrafficWindow;
 import io.trimfan.store.FeatureStore;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -37,12 +36,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Loads and JIT-compiles the client API's request path, so that a root's first real calls meet their deadlines. */
 public final class ApiWarmUp {
     /** Concurrent calls also take the contended branches, which C2 would omit otherwise. */
     private static final int CALLER_COUNT = 3;
 
+    private static final Logger logger = LoggerFactory.getLogger(ApiWarmUp.class);
     private static final HostAndPort LOOPBACK_ADDRESS = HostAndPort.fromParts("127.0.0.1", 0);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
     private static final int CALLS_PER_JSON_CALL = 16;
@@ -75,7 +77,7 @@ public final class ApiWarmUp {
     /**
      * Sends {@code queries} to {@code service} repeatedly, as real gRPC and JSON calls through a private loopback port
      * with a token of its own. The service need not be ready. Blocks until {@code callCount} calls are scored or
-     * {@code runner} reaches a limit, and throws if an admitted call fails.
+     * {@code runner} reaches a limit. A failed call, as after a pause, only ends the warm-up.
      */
     public static void warmUp(ScoringService service, List<ScoreQuery> queries, int callCount, WarmUpRunner runner) {
         Credentials credentials = Credentials.generate(null);
@@ -87,6 +89,8 @@ public final class ApiWarmUp {
         try (ClientPort port = new ClientPort(
                         LOOPBACK_ADDRESS,
                         null,
+                        // A WarmUpConnection does not reconnect.
+                        /* maxConnectionAge= */ Duration.ofDays(1),
                         (builder, _) -> ApiServer.addMethodRoutes(
                                 builder, List.of(method), new Authorizer(credentials), registry, traffic));
                 Closer closer = Closer.create()) {
@@ -125,8 +129,8 @@ public final class ApiWarmUp {
                     CALLER_COUNT,
                     index -> calls.get(index % calls.size()).sendRequest());
             runner.waitForCompiler(calls.get(1)::sendRequest);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException | RuntimeException e) {
+            logger.warn("The warm-up of the client API ended early", e);
         }
     }
 

@@ -17,6 +17,7 @@ import io.trimfan.core.Json;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
+import io.trimfan.root.featurelog.FeatureLog;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.store.FeatureStore;
 import java.net.URI;
@@ -46,6 +47,11 @@ public final class ApiFixture implements AutoCloseable {
     }
 
     ApiFixture(Path directory, Credentials credentials, @Nullable TraceExporter traces) {
+        this(directory, credentials, traces, null);
+    }
+
+    ApiFixture(
+            Path directory, Credentials credentials, @Nullable TraceExporter traces, @Nullable FeatureLog featureLog) {
         store = FeatureStore.open("sqlite:" + directory.resolve("features.db"));
         server = ApiServer.start(
                 HostAndPort.fromParts("127.0.0.1", 0),
@@ -55,7 +61,7 @@ public final class ApiFixture implements AutoCloseable {
                 store,
                 Metrics.createRegistry(),
                 traces,
-                null);
+                featureLog);
         channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort())
                 .usePlaintext()
                 .flowControlWindow(1 << 16)

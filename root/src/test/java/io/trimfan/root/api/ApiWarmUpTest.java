@@ -1,7 +1,6 @@
 package io.trimfan.root.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Stopwatch;
 import io.trimfan.core.TrimfanException;
@@ -53,16 +52,16 @@ class ApiWarmUpTest {
     }
 
     @Test
-    void failedGrpcCallEndsWarmUp() {
+    void failedGrpcCallEndsWarmUpWithoutAnException() {
         AtomicInteger receivedCount = new AtomicInteger();
         // The first call is JSON.
         service.responder = query -> receivedCount.incrementAndGet() == 1
                 ? CompletableFuture.completedFuture(FakeScoringService.createResult(query))
                 : CompletableFuture.failedFuture(new TrimfanException(Code.UNAVAILABLE, "injected"));
 
-        assertThatThrownBy(() ->
-                        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, WarmUpRunner.start("test", TIMEOUT, TIMEOUT)))
-                .hasMessageContainingAll("a warm-up call failed", "injected");
+        ApiWarmUp.warmUp(service, QUERIES, CALL_COUNT, WarmUpRunner.start("test", TIMEOUT, TIMEOUT));
+
+        assertThat(receivedCount).hasValue(2);
     }
 
     @Test

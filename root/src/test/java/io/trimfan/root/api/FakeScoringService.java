@@ -55,6 +55,7 @@ public final class FakeScoringService implements ScoringService {
     final Queue<ScoreQuery> queries = new ConcurrentLinkedQueue<>();
     final Queue<Long> invalidatedIds = new ConcurrentLinkedQueue<>();
     public volatile Catalog catalog = CATALOG;
+    volatile Runnable catalogReadListener = () -> {};
     volatile boolean ready = true;
     volatile boolean overloaded;
     volatile boolean catalogCurrent = true;
@@ -129,6 +130,7 @@ public final class FakeScoringService implements ScoringService {
 
     @Override
     public Catalog getCatalog() {
+        catalogReadListener.run();
         return catalog;
     }
 

@@ -2,6 +2,7 @@ package io.trimfan.root.api;
 
 import static io.trimfan.root.api.ApiFixture.assertError;
 import static io.trimfan.root.api.ApiFixture.parseJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,8 +20,14 @@ import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class FeatureWriteApiTest extends AbstractApiTest {
@@ -127,6 +134,63 @@ class FeatureWriteApiTest extends AbstractApiTest {
                 .isOne();
         assertThat(fetchRows(Scope.USER, 1, 2, 3)).extracting(Objects::nonNull).containsExactly(false, false, true);
         assertThat(api.service.invalidatedIds).containsExactly(1L, 9L, 2L);
+    }
+
+    @Test
+    void pipelinedChangesApplyInTheirOrder() throws IOException {
+        int pairCount = 10;
+        StringBuilder calls = new StringBuilder();
+        for (int id = 0; id < pairCount; id++) {
+            // The padding moves the first call of each pair off the event loop.
+            String write = "{\"scope\":\"user\",%s\"rows\":[{\"id\":%d,\"age\":1}]}".formatted(" ".repeat(1 << 20), id);
+            calls.append(formatCall("/v1/features/write", write, "keep-alive"));
+            calls.append(formatCall("/v1/features/write", "{}", "keep-alive"));
+            calls.append(formatCall(
+                    "/v1/entities/delete",
+                    "{\"scope\":\"user\",\"ids\":[%d]}".formatted(id),
+                    id == pairCount - 1 ? "close" : "keep-alive"));
+        }
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), api.server.getPort())) {
+            socket.setSoTimeout((int) ApiFixture.TIMEOUT.toMillis());
+            socket.getOutputStream().write(calls.toString().getBytes(UTF_8));
+            String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
+            assertThat(Pattern.compile("\"deleted_count\":1").matcher(responses).results())
+                    .hasSize(pairCount);
+        }
+
+        assertThat(fetchRows(Scope.USER, LongStream.range(0, pairCount).toArray()))
+                .containsOnlyNulls();
+    }
+
+    @Test
+    void writeWhoseRowsAreTooLargeIsRefused() {
+        List<Feature> features = IntStream.range(0, 64_000)
+                .mapToObj(index -> new Feature("f" + index, Scope.USER, ValueType.BOOL, 0, false, true, "wide"))
+                .toList();
+        api.service.catalog = Catalog.of(features);
+
+        assertError(
+                api.postJson(
+                        "/v1/features/write",
+                        "{\"scope\":\"user\",\"rows\":%s}".formatted(Collections.nCopies(20_000, "{\"id\":1}"))),
+                413,
+                "TOO_LARGE",
+                "limit of 134217728 bytes");
+    }
+
+    @Test
+    void failedWriteKeepsCachedRows() {
+        api.store.close();
+
+        assertThat(api.postJson("/v1/entities/delete", "{\"scope\":\"user\",\"ids\":[1]}")
+                        .statusCode())
+                .isEqualTo(503);
+        assertThat(api.service.invalidatedIds).isEmpty();
+    }
+
+    private static String formatCall(String path, String body, String connection) {
+        return "POST %s HTTP/1.1\r\nHost: localhost\r\nConnection: %s\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(path, connection, body.length(), body);
     }
 
     private Row[] fetchRows(Scope scope, long... ids) {

@@ -21,7 +21,11 @@ import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.api.call.ApiLimits;
@@ -108,7 +112,7 @@ class ScoreApiTest extends AbstractApiTest {
     }
 
     @Test
-    void unknownFeatureIsIgnoredOnlyWhileCatalogIsStale() {
+    void unknownFeatureIsNeverIgnored() {
         String json = "{\"user_id\":1,\"features\":{\"größe\":[[1]],\"hour\":2},\"candidate_ids\":[2]}";
         ScoreRequest request = REQUEST.toBuilder()
                 .putFeatures("größe", FeatureColumn.getDefaultInstance())
@@ -117,9 +121,9 @@ class ScoreApiTest extends AbstractApiTest {
         assertError(() -> api.callScore(request), Status.Code.INVALID_ARGUMENT, "'größe' is not in the catalog");
 
         api.service.catalogCurrent = false;
-        assertThat(api.postJson("/v1/score", json).statusCode()).isEqualTo(200);
-        assertThat(api.service.queries.remove().features().getColumns()).hasSize(1);
-        assertThat(api.callScore(request).getResultsCount()).isOne();
+        assertError(api.postJson("/v1/score", json), 503, "UNAVAILABLE", "'größe'");
+        assertError(() -> api.callScore(request), Status.Code.UNAVAILABLE, "'größe'");
+        assertThat(api.service.queries).isEmpty();
     }
 
     @Test
@@ -258,6 +262,54 @@ class ScoreApiTest extends AbstractApiTest {
 
         assertThat(call.get().getResultsCount()).isOne();
         assertThat(closer.join(TIMEOUT)).isTrue();
+    }
+
+    @Test
+    void drainAnswersASlowCallOnAConnectionThatSendsMore() throws Exception {
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        Future<ScoreResponse> slowCall = startBlockedCall(gate);
+        int port = api.server.getPort();
+        Thread closer = Thread.ofPlatform().start(api.server::close);
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThatThrownBy(
+                                () -> new Socket(InetAddress.getLoopbackAddress(), port).close())
+                        .isInstanceOf(ConnectException.class));
+
+        var _ = startCall(REQUEST);
+        // Longer than Armeria's default drain duration of 1 s.
+        var _ = closer.join(Duration.ofSeconds(2));
+        gate.complete(null);
+
+        assertThat(slowCall.get().getResultsCount()).isOne();
+        assertThat(closer.join(TIMEOUT)).isTrue();
+    }
+
+    @Test
+    void clientRequestIdIsValidUnicodeOfLimitedLength() {
+        String format = "{\"user_id\":1,\"candidate_ids\":[2],\"client_request_id\":\"%s\"}";
+        assertThat(api.postJson("/v1/score", format.formatted("😀".repeat(256))).statusCode())
+                .isEqualTo(200);
+        assertError(
+                api.postJson("/v1/score", format.formatted("😀".repeat(257))),
+                400,
+                "INVALID_ARGUMENT",
+                "has 257 characters");
+        assertError(
+                api.postJson("/v1/score", format.formatted("feed-\\ud83d")),
+                400,
+                "INVALID_ARGUMENT",
+                "unpaired surrogate");
+    }
+
+    @Test
+    void debugLimitCountsBytes() {
+        Feature caption = Feature.of("caption", Scope.CONTEXT, ValueType.STRING);
+        api.service.catalog = api.service.catalog.merge(Catalog.of(List.of(caption.withGroup("text"))));
+        // 24 million characters, and 72 million bytes.
+        String request = "{\"user_id\":1,\"debug\":true,\"candidate_ids\":%s,\"features\":{\"caption\":\"%s\"}}"
+                .formatted(Collections.nCopies(1_200, 2), "漢".repeat(20_000));
+
+        assertThat(api.postJson("/v1/score", request).statusCode()).isEqualTo(413);
     }
 
     private Future<ScoreResponse> startCall(ScoreRequest request) {

@@ -11,29 +11,43 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.Metadata;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.node.Credentials;
 import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.api.call.ApiLimits;
+import io.trimfan.root.featurelog.FeatureLog;
+import io.trimfan.root.featurelog.FeatureLogOptions;
+import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Clients that stall an upload, or do not read their responses, hold bounded memory and do not affect the others. */
 class SlowClientTest extends AbstractApiTest {
     private static final int RESPONSE_SCORE_COUNT = 1 << 20;
+    private static final int BLOCKING_THREAD_COUNT = 4;
     /** With at least 4 bytes per score, their responses are twice the limit. */
     private static final int UNREAD_CALL_COUNT = 2 * RootMemory.MAX_RESPONSE_BYTES / (4 * RESPONSE_SCORE_COUNT);
 
@@ -115,6 +129,79 @@ class SlowClientTest extends AbstractApiTest {
         assertThat(api.postJson("/v1/entities/delete", "{\"scope\":\"user\",\"ids\":[1]}")
                         .statusCode())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void compressedScoringRequestDoesNotWaitForOtherWork() throws IOException {
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        AtomicInteger blockedCount = new AtomicInteger();
+        api.service.catalogReadListener = () -> {
+            if (blockedCount.incrementAndGet() <= BLOCKING_THREAD_COUNT) {
+                gate.join();
+            }
+        };
+        String write = " ".repeat(1 << 19) + "{}";
+        ByteArrayOutputStream request = new ByteArrayOutputStream();
+        try (OutputStream gzip = new GZIPOutputStream(request)) {
+            gzip.write(JSON_REQUEST.getBytes(UTF_8));
+        }
+        try {
+            for (int index = 0; index < BLOCKING_THREAD_COUNT; index++) {
+                openSocket()
+                        .getOutputStream()
+                        .write((formatHeaders("/v1/features/write", write.length()) + write).getBytes(UTF_8));
+            }
+            await().atMost(TIMEOUT).until(() -> blockedCount.get() == BLOCKING_THREAD_COUNT);
+
+            assertThat(api.postBytes("/v1/score", request.toByteArray(), "content-encoding", "gzip")
+                            .statusCode())
+                    .isEqualTo(200);
+        } finally {
+            gate.complete(null);
+        }
+    }
+
+    @Test
+    void refusedCallIsNotInTheFeatureLog(@TempDir Path directory) throws IOException {
+        MeterRegistry meters = new SimpleMeterRegistry();
+        FeatureLog log = new FeatureLog(
+                new FeatureLogOptions(directory, 1, FeatureLogOptions.Candidates.ALL, 1, Duration.ofHours(1)),
+                "r0",
+                meters);
+        api.close();
+        api = new ApiFixture(directory, Credentials.NONE, null, log);
+        // The long name makes the response large, although the log's entry is small.
+        api.service.responder = query -> {
+            ScoreResult result = FakeScoringService.createResult(query);
+            MissingPartition missing = new MissingPartition("p".repeat(4 << 20), MissingPartition.Reason.UNAVAILABLE);
+            return CompletableFuture.completedFuture(new ScoreResult(
+                    result.requestId(), result.results(), List.of(missing), result.snapshot(), result.timeline()));
+        };
+        String request = "{\"user_id\":1,\"candidate_ids\":[2],\"deadline_ms\":600000}";
+        openSocket()
+                .getOutputStream()
+                .write((formatHeaders("/v1/score", request.length()) + request)
+                        .repeat(UNREAD_CALL_COUNT)
+                        .getBytes(UTF_8));
+        await().atMost(TIMEOUT)
+                .until(() -> sumMetric("trimfan_api_call_seconds_count") + sumMetric("trimfan_api_errors_total")
+                        == UNREAD_CALL_COUNT);
+        log.close();
+
+        assertThat(meters.get("trimfan.root.feature.log.requests").counters().stream()
+                        .mapToDouble(Counter::count)
+                        .sum())
+                .isEqualTo(sumMetric("trimfan_api_call_seconds_count"))
+                .isLessThan(UNREAD_CALL_COUNT);
+    }
+
+    private double sumMetric(String name) {
+        return api.fetchPath("/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(name + "{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
     }
 
     private void assertExcessIsRefusedAndOtherClientIsServed() {

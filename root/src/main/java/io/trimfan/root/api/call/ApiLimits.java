@@ -25,6 +25,9 @@ public final class ApiLimits {
     /** The values of an update are objects of about 100 bytes each, however few bytes they have in the request. */
     static final int MAX_UPDATED_VALUE_COUNT = 100_000;
 
+    /** A row's stored size can be thousands of times its size in a request, which may omit features. */
+    static final int MAX_PACKED_WRITE_BYTES = 128 << 20;
+
     private ApiLimits() {}
 
     public static void checkCount(String key, long count, int maxCount) {

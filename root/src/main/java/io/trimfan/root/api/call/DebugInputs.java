@@ -1,6 +1,7 @@
 package io.trimfan.root.api.call;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Utf8;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -24,7 +25,7 @@ final class DebugInputs {
         long size = 0;
         for (int index = 0; index < result.snapshot().getCandidateCount(); index++) {
             rows.add(formatRow(inputs, index));
-            size += rows.getLast().length();
+            size += Utf8.encodedLength(rows.getLast());
             if (size > ApiLimits.MAX_DEBUG_BYTES) {
                 throw new TrimfanException(
                         Code.TOO_LARGE,

@@ -42,7 +42,8 @@ public final class FeatureWriteHandler {
         }
         return permits.availablePermits() == 0
                 ? OVERLOADED
-                : new Admission.Admitted(body -> runCall(bodyHandler, body), () -> {});
+                : new Admission.Admitted(
+                        body -> runCall(bodyHandler, body).thenApply(Admission.Response::of), () -> {});
     }
 
     // The permit is taken after the upload, which a client can stall.
@@ -59,9 +60,11 @@ public final class FeatureWriteHandler {
     private CompletableFuture<BatchResult> applyBatch(EventBatch batch) {
         long[] ids = batch.events().stream().mapToLong(EntityEvent::id).toArray();
         PendingWrite write = store.submitRows(batch.scope(), batch.events());
-        // A failed batch may have changed some of its entities, so it invalidates them too.
-        return write.outcomes()
-                .whenComplete((_, _) -> service.invalidateRows(batch.scope(), ids))
-                .thenApply(outcomes -> new BatchResult(batch, write, outcomes));
+        // A failed batch keeps the cached rows, which an outage needs. The change feed reports any part that was
+        // applied.
+        return write.outcomes().thenApply(outcomes -> {
+            service.invalidateRows(batch.scope(), ids);
+            return new BatchResult(batch, write, outcomes);
+        });
     }
 }

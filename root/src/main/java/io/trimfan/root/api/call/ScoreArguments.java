@@ -1,6 +1,7 @@
 package io.trimfan.root.api.call;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Comparators;
 import io.trimfan.core.snapshot.InlineFeatures;
@@ -28,13 +29,23 @@ public record ScoreArguments(
         if (deadlineMillis < 1 || deadlineMillis > ApiLimits.MAX_DEADLINE_MILLIS) {
             throw invalidArgument("deadline_ms=%d, expected 1 to %d", deadlineMillis, ApiLimits.MAX_DEADLINE_MILLIS);
         }
-        if (clientRequestId != null && clientRequestId.length() > ApiLimits.MAX_CLIENT_REQUEST_ID_LENGTH) {
-            throw invalidArgument(
-                    "client_request_id has %d characters, expected at most %d",
-                    clientRequestId.length(), ApiLimits.MAX_CLIENT_REQUEST_ID_LENGTH);
+        if (clientRequestId != null) {
+            checkClientRequestId(clientRequestId);
         }
         if (!partitions.isEmpty() && !models.isEmpty()) {
             throw invalidArgument("the request has both 'partitions' and 'models', expected at most one of them");
+        }
+    }
+
+    private static void checkClientRequestId(String id) {
+        int length = id.codePointCount(0, id.length());
+        if (length > ApiLimits.MAX_CLIENT_REQUEST_ID_LENGTH) {
+            throw invalidArgument(
+                    "client_request_id has %d characters, expected at most %d",
+                    length, ApiLimits.MAX_CLIENT_REQUEST_ID_LENGTH);
+        }
+        if (!UTF_8.newEncoder().canEncode(id)) {
+            throw invalidArgument("client_request_id has an unpaired surrogate, expected valid Unicode");
         }
     }
 

@@ -85,7 +85,7 @@ public final class ScoreHandler {
                         body -> scoreRequest(context, codec, body, permit, sendDelayNanos), permit::release);
     }
 
-    private CompletableFuture<HttpData> scoreRequest(
+    private CompletableFuture<Admission.Response> scoreRequest(
             ServiceRequestContext context, ApiCodec codec, byte[] body, Permit permit, long sendDelayNanos) {
         long bodyNanos = System.nanoTime();
         permit.acceptBody();
@@ -103,7 +103,7 @@ public final class ScoreHandler {
         }
         inlineFeatures.recordFeatures(arguments.features(), bodyNanos);
         if (arguments.debug()) {
-            return scoreWithInputs(context, codec, arguments, query, permit);
+            return scoreWithInputs(context, codec, arguments, query, permit).thenApply(Admission.Response::of);
         }
 
         // Encoding on the connection's event loop frees the worker, and leaves the bytes in the cache of the core that
@@ -119,12 +119,13 @@ public final class ScoreHandler {
                                     result.timeline(),
                                     System.nanoTime(),
                                     Instant.now());
-                            recordOutcome(context, query, result, timing);
-                            if (log != null) {
-                                log.submitRequest(
-                                        arguments.clientRequestId(), result, reply.ranking(), service.getCatalog());
-                            }
-                            return response;
+                            return new Admission.Response(response, () -> {
+                                recordOutcome(context, query, result, timing);
+                                if (log != null) {
+                                    log.submitRequest(
+                                            arguments.clientRequestId(), result, reply.ranking(), service.getCatalog());
+                                }
+                            });
                         },
                         context.eventLoop().withoutContext());
     }

@@ -5,6 +5,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.LruCache;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.feature.Feature;
@@ -53,6 +54,8 @@ public final class WriteBatch {
     // Only for UPDATE.
     private Map<GroupLayout, Map<String, FeatureValue>> updatedValues = new HashMap<>();
     private int updatedValueCount;
+
+    private long packedBytes;
 
     /** Empty {@code groupNames} select the implicit group of {@code scope}, or for an update all of its groups. */
     public WriteBatch(Catalog catalog, Scope scope, List<String> groupNames, Mode mode, @Nullable Long ttlSeconds) {
@@ -108,8 +111,17 @@ public final class WriteBatch {
             events.add(new EntityUpdate(entityId, updatedValues, eventTimeMillis));
             updatedValues = new HashMap<>();
         } else {
-            events.add(new EntityWrite(
-                    entityId, writers.stream().map(GroupWriter::finish).toList(), eventTimeMillis, ttlSecondsByGroup));
+            EntityWrite write = new EntityWrite(
+                    entityId, writers.stream().map(GroupWriter::finish).toList(), eventTimeMillis, ttlSecondsByGroup);
+            packedBytes += write.getByteCount();
+            if (packedBytes > ApiLimits.MAX_PACKED_WRITE_BYTES) {
+                throw new TrimfanException(
+                        Code.TOO_LARGE,
+                        "the rows exceed the limit of %d bytes as stored; send at most %d in one write",
+                        ApiLimits.MAX_PACKED_WRITE_BYTES,
+                        events.size());
+            }
+            events.add(write);
         }
     }
 

@@ -2,6 +2,7 @@ package io.trimfan.root.api.grpc;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.trimfan.root.api.call.ApiLimits;
@@ -75,17 +76,31 @@ final class ProtobufFields {
         int outerLimit = input.pushLimit(input.readRawVarint32());
         String name = "";
         ByteBuffer column = ByteBuffer.allocate(0);
+        ByteString.Output mergedColumn = null;
         while (!input.isAtEnd()) {
             int tag = input.readTag();
             if (tag == MAP_KEY) {
                 name = input.readStringRequireUtf8();
             } else if (tag == MAP_VALUE) {
-                column = input.readByteBuffer();
+                if (!column.hasRemaining()) {
+                    column = input.readByteBuffer();
+                    continue;
+                }
+                // Protobuf merges the occurrences of a message field, which is the same as concatenating them.
+                if (mergedColumn == null) {
+                    mergedColumn = ByteString.newOutput();
+                    ByteString.copyFrom(column.duplicate()).writeTo(mergedColumn);
+                }
+                mergedColumn.write(input.readByteArray());
             } else {
                 input.skipField(tag);
             }
         }
         input.popLimit(outerLimit);
-        return new FeatureEntry(name, column);
+        return new FeatureEntry(
+                name,
+                mergedColumn == null
+                        ? column
+                        : ByteBuffer.wrap(mergedColumn.toByteString().toByteArray()));
     }
 }

@@ -93,10 +93,7 @@ final class ScoreProtobufReader {
     }
 
     private void addColumn(ProtobufFields.FeatureEntry entry) {
-        Feature feature = resolver.resolveFeature(entry.name());
-        if (feature != null) {
-            serializedColumns.put(feature, entry.column());
-        }
+        serializedColumns.put(resolver.resolveFeature(entry.name()), entry.column());
     }
 
     private InlineFeatures decodeFeatures(int candidateCount) throws IOException {

@@ -115,7 +115,8 @@ public final class ClientPort implements AutoCloseable {
                 .decorator((delegate, context, request) -> {
                     UnsentResponses.reserveCall(context);
                     if (draining || ConnectionAge.isExpired(context)) {
-                        var _ = context.initiateConnectionShutdown();
+                        // Once the server is stopping, the end of this duration aborts the calls in progress.
+                        var _ = context.initiateConnectionShutdown(DRAIN_TIMEOUT);
                     }
                     return delegate.serve(context, request);
                 });

@@ -3,7 +3,6 @@ package io.trimfan.root.api.http;
 import static java.util.Objects.requireNonNull;
 
 import com.linecorp.armeria.common.ExchangeType;
-import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.RequestHeaders;
@@ -15,6 +14,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
+import io.trimfan.node.Role;
 import io.trimfan.root.admission.MemoryBudget;
 import io.trimfan.root.api.call.Admission;
 import io.trimfan.root.api.call.ApiCodec;
@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -55,6 +56,7 @@ public final class UnaryEndpoint implements HttpService {
     private final ApiCodec codec;
     private final Authorizer authorizer;
     private final MemoryBudget byteBudget;
+    private final Executor decoders;
     private final TrafficWindow traffic;
     private final String methodName;
     private final Timer latencyTimer;
@@ -66,12 +68,14 @@ public final class UnaryEndpoint implements HttpService {
             ApiCodec codec,
             Authorizer authorizer,
             MemoryBudget byteBudget,
+            Executor decoders,
             MeterRegistry registry,
             TrafficWindow traffic) {
         this.method = method;
         this.codec = codec;
         this.authorizer = authorizer;
         this.byteBudget = byteBudget;
+        this.decoders = decoders;
         this.traffic = traffic;
         methodName = requireNonNull(method.grpcMethod().getBareMethodName());
         Tags tags = Tags.of("method", methodName, "protocol", codec.getProtocolName());
@@ -113,10 +117,26 @@ public final class UnaryEndpoint implements HttpService {
             ServiceRequestContext context, BodyReader reader, Admission.Admitted call) {
         long startNanos = System.nanoTime();
 
+        CompletableFuture<Boolean> submitted = new CompletableFuture<>();
+        CompletableFuture<?> earlierCalls = method.role() == Role.WRITE
+                ? PipelineOrder.appendCall(context, submitted)
+                : CompletableFuture.completedFuture(true);
         return reader.readBody()
-                .thenCompose(body -> handleBody(context, reader, call, body))
-                .thenApply(content -> codec.toResponse(UnsentResponses.reserveContent(context, content)))
+                .thenCombine(earlierCalls, (body, _) -> body)
+                .thenCompose(body -> handleBody(context, reader, body, plainBody -> {
+                    CompletableFuture<Admission.Response> response =
+                            call.bodyHandler().apply(plainBody);
+                    submitted.complete(true);
+                    return response;
+                }))
+                .thenApply(response -> {
+                    HttpResponse encoded =
+                            codec.toResponse(UnsentResponses.reserveContent(context, response.content()));
+                    response.successRecorder().run();
+                    return encoded;
+                })
                 .handle((response, failure) -> {
+                    submitted.complete(true);
                     reader.releaseBudget();
                     call.permitReleaser().run();
                     if (failure != null) {
@@ -127,18 +147,21 @@ public final class UnaryEndpoint implements HttpService {
                 });
     }
 
-    private CompletableFuture<HttpData> handleBody(
-            ServiceRequestContext context, BodyReader reader, Admission.Admitted call, byte[] body) {
+    private CompletableFuture<Admission.Response> handleBody(
+            ServiceRequestContext context,
+            BodyReader reader,
+            byte[] body,
+            Function<byte[], CompletableFuture<Admission.Response>> bodyHandler) {
         RequestHeaders headers = context.request().headers();
         boolean compressed = codec.isCompressed(headers, body);
         if (!compressed && body.length <= MAX_EVENT_LOOP_BODY_BYTES) {
-            return call.bodyHandler().apply(body);
+            return bodyHandler.apply(body);
         }
         return CompletableFuture.completedFuture(body)
                 .thenComposeAsync(
-                        _ -> call.bodyHandler()
-                                .apply(compressed ? codec.decompressBody(headers, body, reader::reserveBytes) : body),
-                        context.blockingTaskExecutor());
+                        _ -> bodyHandler.apply(
+                                compressed ? codec.decompressBody(headers, body, reader::reserveBytes) : body),
+                        decoders);
     }
 
     private HttpResponse reportError(ApiError error) {

@@ -4,7 +4,9 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Strings;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
@@ -31,11 +33,23 @@ final class JsonFields {
         void readElement() throws IOException;
     }
 
+    /** Jackson retains thousands of keys between parsers, so their length bounds that memory. A feature name has at most 768 bytes. */
+    private static final int MAX_KEY_LENGTH = 1024;
+
+    private static final ObjectMapper MAPPER = Json.MAPPER.copy();
+
+    static {
+        MAPPER.getFactory()
+                .setStreamReadConstraints(StreamReadConstraints.builder()
+                        .maxNameLength(MAX_KEY_LENGTH)
+                        .build());
+    }
+
     private JsonFields() {}
 
     /** Reads each field of {@code body}, which must be exactly one JSON object. */
     static void readDocument(byte[] body, FieldReader reader) {
-        try (JsonParser parser = Json.MAPPER.createParser(body)) {
+        try (JsonParser parser = MAPPER.createParser(body)) {
             parser.enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER.mappedFeature());
             parser.nextToken();
             readObject(parser, "the request body", reader);

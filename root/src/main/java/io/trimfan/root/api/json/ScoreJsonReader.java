@@ -83,9 +83,7 @@ final class ScoreJsonReader {
 
     private void readFeature(String name, JsonParser parser) throws IOException {
         Feature feature = resolver.resolveFeature(name);
-        if (feature == null) {
-            parser.skipChildren();
-        } else if (feature.scope().isPerCandidate()) {
+        if (feature.scope().isPerCandidate()) {
             boolean isFloatScalar = feature.isScalar() && feature.type().isFloatingPoint();
             columns.add(isFloatScalar ? readFloatColumn(parser, feature) : readColumn(parser, feature));
         } else {

@@ -17,6 +17,7 @@ import io.trimfan.root.api.FakeScoringService;
 import io.trimfan.root.api.call.FeatureResolver;
 import io.trimfan.root.api.call.ScoreArguments;
 import io.trimfan.root.api.json.JsonCodec;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -115,5 +116,40 @@ class ApiCodecTest {
 
         assertThat(ColumnDecoder.decodeColumn(feature, message, 1).getValue(0))
                 .isEqualTo(FeatureValue.ofLongs(feature, 7, 8));
+    }
+
+    @Test
+    void jsonKeyLongerThanAnyFeatureNameIsRefused() {
+        byte[] body = "{\"user_id\":1,\"candidate_ids\":[2],\"%s\":null}"
+                .formatted("k".repeat(2_000))
+                .getBytes(UTF_8);
+
+        assertThatThrownBy(() -> JsonCodec.INSTANCE.decodeScoreRequest(body, resolver))
+                .isInstanceOf(TrimfanException.class)
+                .hasMessageContaining("1024");
+    }
+
+    @Test
+    void repeatedValuesOfAMapEntryAreMerged() throws IOException {
+        UnknownFieldSet.Field.Builder values = UnknownFieldSet.Field.newBuilder();
+        for (long id : new long[] {7, 8, 9}) {
+            values.addLengthDelimited(
+                    FeatureColumn.newBuilder().addInts(id).build().toByteString());
+        }
+        UnknownFieldSet entry = UnknownFieldSet.newBuilder()
+                .addField(
+                        1,
+                        UnknownFieldSet.Field.newBuilder()
+                                .addLengthDelimited(ByteString.copyFromUtf8("recent_ids"))
+                                .build())
+                .addField(2, values.build())
+                .build();
+        ByteArrayOutputStream field = new ByteArrayOutputStream();
+        entry.writeDelimitedTo(field);
+
+        ProtobufFields.FeatureEntry parsed =
+                ProtobufFields.readFeatureEntry(ProtobufFields.openMessage(field.toByteArray(), 0, field.size()));
+
+        assertThat(FeatureColumn.parseFrom(parsed.column()).getIntsList()).containsExactly(7L, 8L, 9L);
     }
 }
