@@ -1,0 +1,10 @@
+# Work that did not land
+
+These entries describe changes after 729a25e9 that were mostly for speed. They did not land, because CI failed when a new store did not become
+writable. Their figures, commits, classes and tests belong to that code, and not to the product.
+
+The fixes among them were brought over with their tests:
+
+- A root took an outage of the store for overload: [K75](../k75-outage-taken-for-overload.md).
+- A leaf that resumed after a pause reported corrupt frames: [closed links](../closed-link-payloads.md).
+- A benchmark's driver group could wait 300 s at its end: [two-core-tests.md](two-core-tests.md) has the cause. No test shows it.
