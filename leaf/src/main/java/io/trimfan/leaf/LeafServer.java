@@ -84,7 +84,7 @@ public final class LeafServer implements AutoCloseable {
                 eventLoops,
                 node.bindAddress(),
                 node.credentials().getTls(),
-                () -> new LeafSession(manager, rows, roots, node.credentials(), metrics));
+                () -> new LeafSession(manager, rows, roots, CatalogSource.of(registry), node.credentials(), metrics));
 
         Runnable publisher = () -> publishRecord(manager.getState(), node.resolveAdvertisedAddress(port));
         manager.addListener(publisher);

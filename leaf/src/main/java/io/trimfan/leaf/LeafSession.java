@@ -49,6 +49,7 @@ public final class LeafSession implements LinkListener {
     private final ModelManager models;
     private final RowAssembler rows;
     private final RootConnections roots;
+    private final CatalogSource catalogs;
     private final Credentials credentials;
     private final LeafMetrics metrics;
     private final QueueDelayEstimator queueDelay = new QueueDelayEstimator();
@@ -56,6 +57,7 @@ public final class LeafSession implements LinkListener {
     private @Nullable Link link;
     private Scheduler.@Nullable ScheduledTask idleCheck;
     private boolean idle = true;
+    private boolean readingCatalog;
     private int protocolVersion;
     private long lastScoringNanos;
     private long lastQueueNanos;
@@ -67,11 +69,13 @@ public final class LeafSession implements LinkListener {
             ModelManager models,
             RowAssembler rows,
             RootConnections roots,
+            CatalogSource catalogs,
             Credentials credentials,
             LeafMetrics metrics) {
         this.rows = rows;
         this.models = models;
         this.roots = roots;
+        this.catalogs = catalogs;
         this.credentials = credentials;
         this.metrics = metrics;
     }
@@ -101,6 +105,7 @@ public final class LeafSession implements LinkListener {
             }
             case DesiredState desiredState -> models.updateDesiredState(desiredState);
             case Message.Acknowledgement acknowledgement -> roots.addConnection(getLink(), acknowledgement);
+            case Message.CatalogRequest request -> relayCatalog(request);
             case UnionDefinition definition -> {
                 unionSignature = definition.signature();
                 signatureWithinUnion = null;
@@ -145,6 +150,21 @@ public final class LeafSession implements LinkListener {
             unsubscribe = models.addListener(() -> getLink().getScheduler().execute(this::announceState));
             announceState();
         }
+    }
+
+    private void relayCatalog(Message.CatalogRequest request) {
+        if (readingCatalog) {
+            throw new ProtocolException("a CatalogRequest arrived before the reply to the previous one");
+        }
+        readingCatalog = true;
+        var _ = catalogs.readCatalog(request.knownVersion())
+                .exceptionally(_ -> Message.CatalogReply.UNAVAILABLE)
+                .thenAcceptAsync(
+                        reply -> {
+                            readingCatalog = false;
+                            getLink().send(reply);
+                        },
+                        getLink().getScheduler());
     }
 
     private void refuseConnection(String reason) {

@@ -144,7 +144,8 @@ final class LeafWarmUp implements LinkListener {
                     eventLoops,
                     HostAndPort.fromParts("127.0.0.1", 0),
                     null,
-                    () -> new LeafSession(models, rows, new RootConnections(), Credentials.NONE, metrics));
+                    () -> new LeafSession(
+                            models, rows, new RootConnections(), CatalogSource.NONE, Credentials.NONE, metrics));
             new NettyConnector(scheduler, null, CongestionControl.SYSTEM).connect("127.0.0.1:" + port, this);
             waitForLeaf();
 

@@ -67,7 +67,8 @@ class LeafSessionTest {
     private final RowAssembler rows = new RowAssembler(TrimmedRowCache.MIN_CAPACITY, 1, meters);
 
     private final RootConnections roots = new RootConnections();
-    private final LeafSession session = new LeafSession(models, rows, roots, CREDENTIALS, new LeafMetrics(meters));
+    private final LeafSession session =
+            new LeafSession(models, rows, roots, CatalogSource.NONE, CREDENTIALS, new LeafMetrics(meters));
 
     @BeforeEach
     void openSession() {

@@ -1,5 +1,6 @@
 package io.trimfan.transport;
 
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Deployment;
@@ -15,7 +16,7 @@ public sealed interface Message {
     /** The oldest protocol version that this release speaks. */
     int MIN_PROTOCOL_VERSION = 1;
 
-    int MAX_PROTOCOL_VERSION = 4;
+    int MAX_PROTOCOL_VERSION = 5;
 
     /** The first protocol version with the current reuse payloads, version IDs and {@link Standby}. */
     int ROW_REUSE_PROTOCOL_VERSION = 2;
@@ -31,6 +32,9 @@ public sealed interface Message {
 
     /** The first protocol version in which a reuse payload without rows asks for a cache report. */
     int EMPTY_FRAME_PROTOCOL_VERSION = 4;
+
+    /** The first protocol version with {@link CatalogRequest}. */
+    int CATALOG_PROTOCOL_VERSION = 5;
 
     /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
     int ANY_VERSION = 0;
@@ -108,6 +112,19 @@ public sealed interface Message {
 
     /** While {@code pausing}, the leaf may answer late, so the root should prefer other replicas. */
     record PauseNotice(boolean pausing) implements Message {}
+
+    /** Asks a leaf to read the catalog for a root that has lost the registry. The reply is not ordered with {@link Answer}s. */
+    record CatalogRequest(String knownVersion) implements Message {}
+
+    /**
+     * What the registry held after the {@link CatalogRequest} arrived.
+     *
+     * @param version empty if the leaf cannot read the registry either
+     * @param catalog null if {@code version} is empty, or the one that the root knows
+     */
+    record CatalogReply(String version, @Nullable Catalog catalog) implements Message {
+        public static final CatalogReply UNAVAILABLE = new CatalogReply("", null);
+    }
 
     /** Defines the signature of the untrimmed payloads that follow on this connection. */
     record UnionDefinition(Signature signature) implements Message {}

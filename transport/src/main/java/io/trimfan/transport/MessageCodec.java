@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.reuse.CacheReport;
 import io.trimfan.transport.Message.Announcement;
@@ -23,7 +24,9 @@ import io.trimfan.transport.Message.UnionDefinition;
 import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.Message.Withdrawal;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,8 @@ public final class MessageCodec {
     private static final int STANDBY = 15;
     private static final int ACKNOWLEDGEMENT = 16;
     private static final int PAUSE_NOTICE = 17;
+    private static final int CATALOG_REQUEST = 18;
+    private static final int CATALOG_REPLY = 19;
 
     // The kinds of a score request's payload.
     private static final int PLAIN_PAYLOAD = 0;
@@ -105,6 +110,11 @@ public final class MessageCodec {
             case Message.PauseNotice notice -> {
                 fields.writeBoolean(notice.pausing());
                 yield PAUSE_NOTICE;
+            }
+            case Message.CatalogRequest _ -> writeJson(CATALOG_REQUEST, message, body);
+            case Message.CatalogReply reply -> {
+                writeCatalogReply(reply, body);
+                yield CATALOG_REPLY;
             }
             case UnionDefinition definition -> {
                 SignatureCodec.writeSignature(body, definition.signature());
@@ -165,6 +175,8 @@ public final class MessageCodec {
                 case WITHDRAWAL -> new Withdrawal();
                 case ACKNOWLEDGEMENT -> readJson(body, Message.Acknowledgement.class);
                 case PAUSE_NOTICE -> new Message.PauseNotice(fields.readBoolean());
+                case CATALOG_REQUEST -> readJson(body, Message.CatalogRequest.class);
+                case CATALOG_REPLY -> readCatalogReply(body);
                 case UNION_DEFINITION -> new UnionDefinition(SignatureCodec.readSignature(body));
                 case SCORE_REQUEST -> readRequest(fields, frame.body());
                 case SCORE_REPLY -> readReply(fields, body);
@@ -237,6 +249,29 @@ public final class MessageCodec {
     private static Announcement readAnnouncement(ByteBuf fields, ByteBuf body) {
         return new Announcement(
                 readVersionId(fields), readString(body), readString(body), SignatureCodec.readSignature(body));
+    }
+
+    private static void writeCatalogReply(Message.CatalogReply reply, ByteBuf body) {
+        writeString(body, reply.version());
+        Catalog catalog = reply.catalog();
+        if (catalog != null) {
+            body.writeIntLE(catalog.getRetiredNames().size());
+            catalog.getRetiredNames().forEach(name -> writeString(body, name));
+            body.writeBytes(catalog.toJson());
+        }
+    }
+
+    private static Message readCatalogReply(ByteBuf body) {
+        String version = readString(body);
+        if (!body.isReadable()) {
+            return new Message.CatalogReply(version, null);
+        }
+        List<String> retiredNames = new ArrayList<>();
+        for (int count = body.readIntLE(); count > 0; count--) {
+            retiredNames.add(readString(body));
+        }
+        return new Message.CatalogReply(
+                version, Catalog.parse(ByteBufUtil.getBytes(body)).withRetiredNames(retiredNames));
     }
 
     private static int readVersionId(ByteBuf fields) {

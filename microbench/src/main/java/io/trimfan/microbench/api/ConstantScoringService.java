@@ -109,6 +109,11 @@ final class ConstantScoringService implements ScoringService {
     }
 
     @Override
+    public boolean isCatalogRecent() {
+        return true;
+    }
+
+    @Override
     public boolean isCatalogCurrent() {
         return true;
     }

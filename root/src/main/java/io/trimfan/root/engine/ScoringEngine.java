@@ -18,6 +18,7 @@ import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.metrics.RootMetrics;
+import io.trimfan.root.replica.CatalogRelay;
 import io.trimfan.root.replica.ClusterView;
 import io.trimfan.root.replica.ConnectionPool;
 import io.trimfan.root.replica.WorkerContext;
@@ -49,6 +50,7 @@ public final class ScoringEngine implements ScoringService {
 
     private final EngineContext context;
     private final BooleanSupplier registryConnected;
+    private final CatalogRelay catalogRelay;
     private final List<Worker> workers = new ArrayList<>();
 
     public ScoringEngine(
@@ -60,6 +62,7 @@ public final class ScoringEngine implements ScoringService {
         this.registryConnected = registryConnected;
         LongSupplier clock = runtimes.getFirst().scheduler()::getNanoTime;
         ClusterView view = new ClusterView(clock);
+        catalogRelay = new CatalogRelay(view, registryConnected, clock.getAsLong());
         long mirrorBytes = settings.rowReuse() == RowReuse.OFF ? 0 : settings.cacheBytes() / MIRROR_DIVISOR;
         context = new EngineContext(
                 settings,
@@ -89,6 +92,9 @@ public final class ScoringEngine implements ScoringService {
                     settings.rootId(),
                     runtimes.size());
             ConnectionPool connections = new ConnectionPool(workerContext, settings.getRootOrdinal());
+            if (workers.isEmpty()) {
+                connections.setCatalogRelay(catalogRelay);
+            }
             workers.add(new Worker(
                     runtime.scheduler(),
                     runtime.connector(),
@@ -162,6 +168,11 @@ public final class ScoringEngine implements ScoringService {
     @Override
     public boolean isCatalogCurrent() {
         return registryConnected.getAsBoolean();
+    }
+
+    @Override
+    public boolean isCatalogRecent() {
+        return catalogRelay.isCatalogRecent(workers.getFirst().scheduler().getNanoTime());
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.trimfan.root.replica;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.AtomicDouble;
@@ -48,6 +50,7 @@ public final class ClusterView {
     private final Multiset<Signature> signatures = HashMultiset.create();
 
     private volatile ClusterState registryState;
+    private volatile Catalog catalog = Catalog.EMPTY;
     private volatile ColdStartRows coldStartRows = ColdStartRows.NONE;
     private volatile Topology topology = Topology.EMPTY;
     private volatile Signature unionSignature = Catalog.EMPTY.getUnionSignature();
@@ -66,13 +69,8 @@ public final class ClusterView {
     }
 
     public synchronized void updateFromRegistry(ClusterState state) {
-        boolean catalogChanged = !state.catalog().equals(registryState.catalog());
         registryState = state;
-        if (catalogChanged) {
-            coldStartRows = ColdStartRows.of(state.catalog());
-            unionSignature = state.catalog().getUnionSignature();
-            signatures.elementSet().forEach(this::extendUnion);
-        }
+        setRelayedCatalog(null);
         Set<String> leafIds = state.leaves().stream().map(LeafEndpoint::leafId).collect(Collectors.toSet());
         byteBudgets.keySet().retainAll(leafIds);
         frameSizeRatios.keySet().retainAll(leafIds);
@@ -81,6 +79,17 @@ public final class ClusterView {
             records.mergeState(new DesiredState(state.topology(), deployment));
         }
         publishRecords();
+    }
+
+    /** Uses a catalog that a leaf has read, or with null the one that this root has read last. */
+    synchronized void setRelayedCatalog(@Nullable Catalog relayedCatalog) {
+        Catalog selected = requireNonNullElse(relayedCatalog, registryState.catalog());
+        if (!selected.equals(catalog)) {
+            coldStartRows = ColdStartRows.of(selected);
+            unionSignature = selected.getUnionSignature();
+            signatures.elementSet().forEach(this::extendUnion);
+        }
+        catalog = selected;
     }
 
     synchronized void updateFromLeaf(DesiredState state) {
@@ -157,7 +166,7 @@ public final class ClusterView {
     }
 
     public Catalog getCatalog() {
-        return registryState.catalog();
+        return catalog;
     }
 
     public ColdStartRows getColdStartRows() {

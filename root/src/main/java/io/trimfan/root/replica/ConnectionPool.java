@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** All leaf connections of one worker. Only the worker's thread accesses it, except where noted. */
 public final class ConnectionPool {
@@ -26,6 +27,7 @@ public final class ConnectionPool {
     private volatile List<Replica> replicas = List.of();
     private volatile boolean connected;
     private volatile int stalledPartitionCount;
+    private @Nullable CatalogRelay catalogRelay;
     private boolean registryRead;
     private double minShare;
 
@@ -33,6 +35,11 @@ public final class ConnectionPool {
     public ConnectionPool(WorkerContext context, int rootOrdinal) {
         this.context = context;
         this.rootOrdinal = rootOrdinal;
+    }
+
+    /** Lets {@code relay} use this pool's connections. Call before {@link #start}. */
+    public void setCatalogRelay(CatalogRelay relay) {
+        catalogRelay = relay;
     }
 
     /** Starts following the cluster view. Thread-safe. */
@@ -113,6 +120,9 @@ public final class ConnectionPool {
     private void runMaintenance() {
         context.scheduler().schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
         maintainConnections();
+        if (catalogRelay != null) {
+            catalogRelay.poll(replicas, context.scheduler().getNanoTime());
+        }
     }
 
     private void maintainConnections() {

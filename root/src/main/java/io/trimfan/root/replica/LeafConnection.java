@@ -66,6 +66,7 @@ public final class LeafConnection implements LinkListener {
     private @Nullable DesiredState leafState;
     private @Nullable Signature definedUnion;
     private @Nullable Signature latestSignature;
+    private @Nullable Consumer<Message.CatalogReply> catalogListener;
     private boolean established;
     private boolean pingPending;
     private boolean suspected;
@@ -135,6 +136,19 @@ public final class LeafConnection implements LinkListener {
         }
         pendingRequests.addEntry(new PendingRequests.Entry(request, frameLength, payloadSignature, sentRows), listener);
         return frameLength;
+    }
+
+    /** Returns false if the leaf cannot be asked now. {@code listener} is not called if the connection closes first. */
+    boolean tryRequestCatalog(String knownVersion, Consumer<Message.CatalogReply> listener) {
+        if (!established
+                || closed
+                || catalogListener != null
+                || handshake.getProtocolVersion() < Message.CATALOG_PROTOCOL_VERSION) {
+            return false;
+        }
+        catalogListener = listener;
+        requireNonNull(link).send(new Message.CatalogRequest(knownVersion));
+        return true;
     }
 
     public void abandonAttempt(AttemptListener listener) {
@@ -272,6 +286,12 @@ public final class LeafConnection implements LinkListener {
                 replaceAnnouncement(newAnnouncement);
             }
             case Message.PauseNotice notice -> pausing = notice.pausing();
+            case Message.CatalogReply reply
+            when catalogListener != null -> {
+                Consumer<Message.CatalogReply> listener = catalogListener;
+                catalogListener = null;
+                listener.accept(reply);
+            }
             case Withdrawal _ -> replaceAnnouncement(null);
             case Message.Standby standby -> replaceStandby(standby.version());
             case DesiredState state -> {

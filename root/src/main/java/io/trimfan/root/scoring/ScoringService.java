@@ -29,6 +29,9 @@ public interface ScoringService {
     /** Whether the registry is connected, so that a feature missing from the catalog does not exist. */
     boolean isCatalogCurrent();
 
+    /** Whether the catalog was current a few seconds ago, which bounds the age of its default TTLs. */
+    boolean isCatalogRecent();
+
     /** Drops cached rows after a write or deletion through this root. */
     void invalidateRows(Scope scope, long[] entityIds);
 

@@ -135,6 +135,11 @@ public final class FakeScoringService implements ScoringService {
     }
 
     @Override
+    public boolean isCatalogRecent() {
+        return catalogCurrent;
+    }
+
+    @Override
     public boolean isCatalogCurrent() {
         return catalogCurrent;
     }

@@ -188,6 +188,22 @@ class FeatureWriteApiTest extends AbstractApiTest {
         assertThat(api.service.invalidatedIds).isEmpty();
     }
 
+    @Test
+    void outdatedCatalogGivesNoWriteItsDefaultTtl() {
+        api.service.catalog = api.service.catalog.merge(api.service.catalog.parseAdditions(
+                "{\"expiry\":[{\"scope\":\"user\",\"group\":\"default\",\"ttl_s\":3600}]}".getBytes(UTF_8)));
+        api.service.catalogCurrent = false;
+        String format = "{\"scope\":\"user\",%s\"rows\":[{\"id\":1,\"age\":20}]}";
+
+        assertError(api.postJson("/v1/features/write", format.formatted("")), 503, "UNAVAILABLE", "set ttl_s");
+        assertThat(fetchRows(Scope.USER, 1)).containsOnlyNulls();
+        assertThat(api.postJson("/v1/features/write", format.formatted("\"ttl_s\":3600,"))
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(api.postJson("/v1/features/update", format.formatted("")).statusCode())
+                .isEqualTo(200);
+    }
+
     private static String formatCall(String path, String body, String connection) {
         return "POST %s HTTP/1.1\r\nHost: localhost\r\nConnection: %s\r\nContent-Length: %d\r\n\r\n%s"
                 .formatted(path, connection, body.length(), body);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.catalog.ColdStartRow;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ClusterState;
@@ -17,6 +18,7 @@ import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
+import io.trimfan.core.value.FeatureValue;
 import io.trimfan.leaf.LoadedModel;
 import io.trimfan.leaf.ModelManager;
 import io.trimfan.reuse.leaf.TrimmedRowCache;
@@ -471,5 +473,30 @@ class FaultScenarioTest {
         assertThat(cluster.results)
                 .hasSize(1500)
                 .allMatch(result -> result.missingPartitions().isEmpty());
+    }
+
+    @Test
+    void rootWithoutRegistryGetsTheCatalogFromAnyLeafThatHasIt() {
+        cluster.forEachProcess(process -> process.registryReachable = process.name.equals("p2-1"));
+        Feature feature = Feature.of("quality", Scope.CANDIDATE, ValueType.INT32);
+        FeatureGroup group = cluster.registry.addGroup(feature);
+        cluster.registry.addColdStartRow(new ColdStartRow(group, Map.of("quality", FeatureValue.ofLongs(feature, 7))));
+        cluster.registry.startCanary("share", cluster.registry.publishVersion("share", group.features()), 100);
+        cluster.getLeafProcess("p2-0").crash();
+        cluster.events.advanceMillis(15_000);
+
+        ScoringEngine engine = cluster.roots.getFirst().engine();
+        assertThat(engine.getCatalog().getColdStartRows())
+                .extracting(ColdStartRow::group)
+                .containsExactly(group);
+        assertThat(engine.isCatalogRecent()).isTrue();
+        assertThat(cluster.runTraffic(1000)).isNotEmpty().allMatch(CheckedRequest::isComplete);
+
+        cluster.getLeafProcess("p2-1").registryReachable = false;
+        cluster.events.advanceMillis(8_000);
+        assertThat(engine.isCatalogRecent()).isTrue();
+        cluster.events.advanceMillis(3_000);
+        assertThat(engine.isCatalogRecent()).isFalse();
+        assertThat(engine.findFeature("quality")).isNotNull();
     }
 }

@@ -10,6 +10,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.canary.Analysis;
 import io.trimfan.core.canary.CanaryReport;
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.LeafEndpoint;
@@ -31,10 +32,12 @@ import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.transport.LeafIdentity;
+import io.trimfan.transport.Message.CatalogReply;
 import io.trimfan.transport.Message.DesiredState;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -233,7 +236,13 @@ final class SimulatedCluster implements AutoCloseable {
                         process,
                         listener,
                         leaf.process,
-                        new LeafSession(leaf.models, leaf.rows, new RootConnections(), Credentials.NONE, leaf.metrics));
+                        new LeafSession(
+                                leaf.models,
+                                leaf.rows,
+                                new RootConnections(),
+                                version -> readCatalog(leaf.process, version),
+                                Credentials.NONE,
+                                leaf.metrics));
             }
         });
 
@@ -243,6 +252,15 @@ final class SimulatedCluster implements AutoCloseable {
                 settings, List.of(runtime, runtime), store, () -> process.registryReachable, rootMeters);
         registry.watchState(process, engine::updateClusterState);
         return new Root(process, engine);
+    }
+
+    private CompletableFuture<CatalogReply> readCatalog(SimulatedProcess process, String knownVersion) {
+        Catalog catalog = registry.getState().catalog();
+        String version = Integer.toString(Arrays.hashCode(catalog.toJson()));
+        return CompletableFuture.completedFuture(
+                process.registryReachable
+                        ? new CatalogReply(version, version.equals(knownVersion) ? null : catalog)
+                        : CatalogReply.UNAVAILABLE);
     }
 
     private CompletableFuture<LoadedModel> loadModel(SimulatedProcess process, ModelVersion name) {

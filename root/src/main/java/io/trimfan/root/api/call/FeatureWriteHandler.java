@@ -58,6 +58,11 @@ public final class FeatureWriteHandler {
     }
 
     private CompletableFuture<BatchResult> applyBatch(EventBatch batch) {
+        if (batch.hasDefaultTtl() && !service.isCatalogRecent()) {
+            throw new TrimfanException(
+                    Code.UNAVAILABLE,
+                    "the catalog's default TTL may have changed, because neither this root nor its leaves reach the registry; set ttl_s, or retry on another root");
+        }
         long[] ids = batch.events().stream().mapToLong(EntityEvent::id).toArray();
         PendingWrite write = store.submitRows(batch.scope(), batch.events());
         // A failed batch keeps the cached rows, which an outage needs. The change feed reports any part that was

@@ -50,6 +50,7 @@ public final class WriteBatch {
     // Only for REPLACE. There is one writer per layout.
     private final List<GroupWriter> writers = new ArrayList<>();
     private final Map<String, Long> ttlSecondsByGroup;
+    private final boolean hasDefaultTtl;
 
     // Only for UPDATE.
     private Map<GroupLayout, Map<String, FeatureValue>> updatedValues = new HashMap<>();
@@ -70,6 +71,7 @@ public final class WriteBatch {
                 : catalog.selectGroups(scope, groupNames);
         layouts = groups.stream().map(WriteBatch::getLayout).toList();
         ttlSecondsByGroup = catalog.resolveTtls(groups, ttlSeconds);
+        hasDefaultTtl = mode == Mode.REPLACE && ttlSeconds == null && !ttlSecondsByGroup.isEmpty();
         if (mode == Mode.REPLACE) {
             layouts.forEach(layout -> writers.add(new GroupWriter(layout, catalog.getRetiredNames())));
         }
@@ -132,6 +134,6 @@ public final class WriteBatch {
     }
 
     public EventBatch toEventBatch() {
-        return new EventBatch(scope, events);
+        return new EventBatch(scope, events, hasDefaultTtl);
     }
 }
