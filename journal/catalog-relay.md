@@ -16,3 +16,6 @@ and returns the catalog only if that record differs. A leaf without the registry
 
 The root keeps a relayed catalog apart from the one that it read itself. Its watcher delivers only changes, so a relayed catalog that had overwritten the
 other could outlast the reconnection, for example after a TTL was changed and changed back.
+
+At first the requests counted as a leaf's received bytes. `RandomScheduleTest` then failed for a leaf that got one request of 34 bytes and no frame, while a
+root lacked the registry. They do not depend on the traffic, and take at most 200 bytes per second, so they count with the heartbeats.

@@ -55,7 +55,9 @@ public final class LeafMetrics {
     }
 
     void recordFrame(Message message, int frameLength) {
-        (message instanceof Ping ? heartbeatBytes : receivedBytes).increment(frameLength);
+        // These two recur at a fixed rate, whatever the traffic.
+        boolean isHeartbeat = message instanceof Ping || message instanceof Message.CatalogRequest;
+        (isHeartbeat ? heartbeatBytes : receivedBytes).increment(frameLength);
         if (message instanceof ScoreRequest request) {
             requiredBytes.increment(request.requiredBytes());
         }
