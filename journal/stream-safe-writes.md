@@ -24,9 +24,9 @@ expiry are kept in metadata beside the row, so the row format that roots read is
 
 ## What does not commute
 
-`EventOrderPropertyTest` shuffles and repeats events, and compares the result with their application in time order. Writes commute
-with updates, and with deletions. All three together converge only on a second delivery, because an update that overtakes the write
-that creates its group is dropped. Keeping it would mean storing values for an entity that is deleted or unknown.
+`EventOrderPropertyTest` shuffles and repeats events, and compares the result with their application in time order. At first, writes,
+updates and deletions together converged only on a second delivery, because an update that overtook the write that creates its group was
+dropped. [Such updates are now held](k22-update-before-its-write.md), and that entry says what still does not commute.
 
 ## How late an expiry is
 

@@ -51,7 +51,11 @@ final class LocalReplica implements ShardReplica {
     @Override
     public Rows readRows(Scope[] scopes, long[] ids) {
         events.rowsRead().increment(ids.length);
-        return readWithProof((reader, proof) -> reader.readRows(scopes, ids, proof));
+        return readWithProof((reader, proof) -> reader.readRows(
+                scopes,
+                ids,
+                proof,
+                supervisor.getMonitor().getClock().findTimeMillis(proof.nanos()).orElse(0)));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.trimfan.storeserver;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.core.change.ChangeRule;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
@@ -11,6 +12,7 @@ import io.trimfan.storeserver.raft.PeerMonitor;
 import io.trimfan.storeserver.raft.PeerState;
 import io.trimfan.storeserver.raft.RaftReplica;
 import io.trimfan.storeserver.raft.ReplicaEvents;
+import io.trimfan.storeserver.raft.ShardClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -62,6 +64,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             StoreNodeOptions options,
             DataDirectory directory,
             LongSupplier freeBytes,
+            LongSupplier wallClock,
             PeerClient peers,
             ReplicaEvents events) {
         this.options = options;
@@ -69,7 +72,8 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.freeBytes = freeBytes;
         this.peers = peers;
         this.events = events;
-        monitor = new PeerMonitor(options, peers, events);
+        monitor = new PeerMonitor(
+                options, peers, events, new ShardClock(options.self().id(), wallClock));
     }
 
     void start() {
@@ -122,7 +126,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         failure = null;
         lastTransitionNanos = System.nanoTime();
         RaftReplica opened = new RaftReplica(
-                options, identity, directory.getRaftDirectory(), directory.getRowsDirectory(), peers, events);
+                options, identity, directory.getRaftDirectory(), directory.getRowsDirectory(), peers, monitor, events);
         synchronized (this) {
             if (overridden) {
                 opened.overrideGuard();
@@ -181,7 +185,9 @@ final class ReplicaSupervisor implements AutoCloseable {
                 directory.getDiskId(),
                 directory.getFounderDiskIds(),
                 current == null ? null : current.findLogState(),
-                freeBytes.getAsLong() < directory.getReservedBytes());
+                freeBytes.getAsLong() < directory.getReservedBytes(),
+                monitor.getClock().getOwnMillis(),
+                ChangeRule.VERSION);
     }
 
     NodeStatus getStatus() {

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +36,12 @@ public final class StoreNode implements AutoCloseable {
 
     /** Returns once the ports are open. The node joins its store and becomes ready in the background. */
     public StoreNode(StoreNodeOptions options) throws IOException {
-        this(options, DataDirectory::getFreeBytes);
+        this(options, DataDirectory::getFreeBytes, System::currentTimeMillis);
     }
 
     @VisibleForTesting
-    StoreNode(StoreNodeOptions options, ToLongFunction<DataDirectory> freeBytes) throws IOException {
+    StoreNode(StoreNodeOptions options, ToLongFunction<DataDirectory> freeBytes, LongSupplier wallClock)
+            throws IOException {
         try {
             StoreMember self = options.self();
             PrometheusMeterRegistry registry = Metrics.createRegistry();
@@ -49,8 +51,8 @@ public final class StoreNode implements AutoCloseable {
             resources.register(directory::close);
             PeerClient peers = new PeerClient(options.credentials(), Role.NODE);
             resources.register(peers::close);
-            supervisor =
-                    new ReplicaSupervisor(options, directory, () -> freeBytes.applyAsLong(directory), peers, events);
+            supervisor = new ReplicaSupervisor(
+                    options, directory, () -> freeBytes.applyAsLong(directory), wallClock, peers, events);
             replica = new LocalReplica(directory, supervisor, events);
             resources.register(
                     new PeerServer(options.host(), self.peerPort(), options.credentials(), new PeerHandler())::close);

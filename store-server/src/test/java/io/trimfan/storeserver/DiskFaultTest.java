@@ -200,7 +200,8 @@ final class DiskFaultTest {
         ReplicaEvents events = ReplicaEvents.register(Metrics.createRegistry(), Tags.empty());
         try (DataDirectory data = new DataDirectory(options);
                 PeerClient peers = new PeerClient(Credentials.NONE, Role.NODE);
-                ReplicaSupervisor supervisor = new ReplicaSupervisor(options, data, freeBytes::get, peers, events)) {
+                ReplicaSupervisor supervisor = new ReplicaSupervisor(
+                        options, data, freeBytes::get, System::currentTimeMillis, peers, events)) {
             supervisor.start();
             await().atMost(TestStore.TIMEOUT)
                     .until(() -> supervisor.getStatus().detail().startsWith("the disk has 0 free bytes"));

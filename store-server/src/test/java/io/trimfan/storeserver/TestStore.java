@@ -46,6 +46,7 @@ public final class TestStore implements AutoCloseable {
     private final Map<Integer, StoreMember> members = new HashMap<>();
     private final Map<Integer, StoreNode> nodes = new ConcurrentHashMap<>();
     private final Map<Integer, Long> freeBytesByNodeId = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> clockOffsetMillisByNodeId = new ConcurrentHashMap<>();
     private Credentials credentials = Credentials.NONE;
     private long snapshotBytes = 256 << 20;
     private boolean voteGuard = true;
@@ -73,6 +74,10 @@ public final class TestStore implements AutoCloseable {
         freeBytesByNodeId.put(nodeId, freeBytes);
     }
 
+    void setClockOffset(int nodeId, Duration offset) {
+        clockOffsetMillisByNodeId.put(nodeId, offset.toMillis());
+    }
+
     void disableVoteGuard() {
         voteGuard = false;
     }
@@ -95,7 +100,10 @@ public final class TestStore implements AutoCloseable {
         for (int nodeId : nodeIds) {
             nodes.put(
                     nodeId,
-                    new StoreNode(getOptions(nodeId), _ -> freeBytesByNodeId.getOrDefault(nodeId, Long.MAX_VALUE)));
+                    new StoreNode(
+                            getOptions(nodeId),
+                            _ -> freeBytesByNodeId.getOrDefault(nodeId, Long.MAX_VALUE),
+                            () -> System.currentTimeMillis() + clockOffsetMillisByNodeId.getOrDefault(nodeId, 0L)));
         }
     }
 

@@ -7,11 +7,14 @@ import com.google.common.collect.Maps;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.LayoutCache;
@@ -110,8 +113,22 @@ final class BackedFeatureStore implements FeatureStore {
     public CompletableFuture<?> importEntities(List<GroupLayout> rowLayouts, List<EntityChange> imports) {
         Map<Long, GroupLayout> layoutsById = Maps.uniqueIndex(Set.copyOf(rowLayouts), GroupLayout::getId);
         return awaitSync(startOperation(() -> writer.submitChanges(imports.stream()
-                .map(change -> RowChange.ofImport(change, layoutsById))
-                .toList())));
+                        .map(change -> RowChange.ofImport(change, layoutsById))
+                        .toList())))
+                .thenAccept(commit -> checkImports(imports, commit.outcomes()));
+    }
+
+    private static void checkImports(List<EntityChange> imports, List<ChangeOutcome> outcomes) {
+        for (int index = 0; index < imports.size(); index++) {
+            if (outcomes.get(index) != ChangeOutcome.APPLIED_TO_ABSENT) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "the target already has %s id=%d, so another client wrote to it or two sources have that entity;"
+                                + " stop all writers, and repeat this with a new, empty target",
+                        imports.get(index).scope(),
+                        imports.get(index).id());
+            }
+        }
     }
 
     @Override
@@ -127,6 +144,20 @@ final class BackedFeatureStore implements FeatureStore {
 
     private CompletableFuture<List<ChangeOutcome>> checkOutcomes(
             Scope scope, List<? extends EntityEvent> events, List<ChangeOutcome> outcomes) {
+        int oversizedIndex = outcomes.indexOf(ChangeOutcome.TOO_LARGE);
+        if (oversizedIndex >= 0) {
+            EntityEvent event = events.get(oversizedIndex);
+            return fetchRows(scope, new long[] {event.id()}).handle((rows, _) -> {
+                throw new TrimfanException(
+                        Code.TOO_LARGE,
+                        "%s id=%d is unchanged: %s",
+                        scope,
+                        event.id(),
+                        describeExcess(
+                                rows == null ? null : rows[0],
+                                event.toRowChange(scope, 1).change()));
+            });
+        }
         int index = outcomes.indexOf(ChangeOutcome.MALFORMED_ENTITY);
         if (index < 0) {
             return CompletableFuture.completedFuture(outcomes);
@@ -136,6 +167,21 @@ final class BackedFeatureStore implements FeatureStore {
         return fetchRows(scope, new long[] {id}).thenApply(_ -> {
             throw new TrimfanException(Code.DATA_LOSS, "%s id=%d: the stored entity is malformed", scope, id);
         });
+    }
+
+    /** An outcome has no sizes, so this repeats the change on {@code row}, which is null if it could not be read. */
+    private String describeExcess(@Nullable Row row, EntityChange change) {
+        try {
+            if (row != null) {
+                var _ = new ChangeRule(layouts::findLayout)
+                        .applyWithinLimits(
+                                StoredEntity.ofRow(RowFormat.encode(row.getRevision(), row.copyGroups())), change, 0);
+            }
+        } catch (TrimfanException e) {
+            return String.valueOf(e.getMessage());
+        }
+        return "a group would exceed the limit of %d bytes, or the entity that of %d"
+                .formatted(GroupLayout.MAX_GROUP_SIZE, StoredEntity.MAX_BYTES);
     }
 
     @Override

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** New values for some features of one entity, by name. It is skipped unless the entity has all of their groups. */
+/**
+ * New values for some features of one entity, by name. It is skipped unless the entity has all of their groups. With an event
+ * time, it then still applies if older writes of those groups arrive later.
+ */
 public record EntityUpdate(long id, Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup, long eventTimeMillis)
         implements EntityEvent {
     private static final int VALUE_HEADER_BYTES = 16;

@@ -75,7 +75,10 @@ public interface FeatureStore extends AutoCloseable {
     /** Deletes every group of each entity. Returns how many of the entities existed, once the deletion is durable. */
     CompletableFuture<Integer> deleteEntities(Scope scope, long[] ids);
 
-    /** Stores whole entities with their revisions, and completes once they are durable. Their rows must use only {@code layouts}. */
+    /**
+     * Stores whole entities with their revisions, and completes once they are durable. Their rows must use only {@code layouts}.
+     * An entity that the store already has, even as a tombstone, is kept, and the call fails with {@code FAILED_PRECONDITION}.
+     */
     CompletableFuture<?> importEntities(List<GroupLayout> layouts, List<EntityChange> imports);
 
     /** Blocks until the scan has its snapshot, which includes every acknowledged write. */

@@ -33,45 +33,42 @@ class EventOrderPropertyTest {
     private enum Kind {
         WRITE,
         UPDATE,
+        UPDATE_OF_ALL_GROUPS,
         DELETION
     }
 
     @Property(seed = "1", tries = 500)
-    void writesAndUpdatesOfAnExistingEntityCommute(@ForAll long seed) {
-        assertOrderIndependent(new Random(seed), List.of(Kind.WRITE, Kind.UPDATE, Kind.UPDATE), 1);
+    void writesAndUpdatesCommute(@ForAll long seed) {
+        assertOrderIndependent(new Random(seed), List.of(Kind.WRITE, Kind.UPDATE, Kind.UPDATE_OF_ALL_GROUPS));
     }
 
     @Property(seed = "2", tries = 500)
     void writesAndDeletionsCommute(@ForAll long seed) {
-        assertOrderIndependent(new Random(seed), List.of(Kind.WRITE, Kind.WRITE, Kind.DELETION), 1);
+        assertOrderIndependent(new Random(seed), List.of(Kind.WRITE, Kind.WRITE, Kind.DELETION));
     }
 
-    // An update is dropped if it overtakes the write that creates its group again, so it takes a second delivery.
-    @Property(seed = "3", tries = 500)
-    void allEventsConvergeOnTheSecondDelivery(@ForAll long seed) {
+    @Property(seed = "3", tries = 5000)
+    void writesUpdatesAndDeletionsCommute(@ForAll long seed) {
         assertOrderIndependent(
-                new Random(seed), List.of(Kind.WRITE, Kind.WRITE, Kind.UPDATE, Kind.UPDATE, Kind.DELETION), 2);
+                new Random(seed), List.of(Kind.WRITE, Kind.WRITE, Kind.UPDATE, Kind.UPDATE, Kind.DELETION));
     }
 
-    private static void assertOrderIndependent(Random random, List<Kind> kinds, int deliveryCount) {
+    private static void assertOrderIndependent(Random random, List<Kind> kinds) {
         Map<String, FeatureValue> expected = new HashMap<>();
         long eventMillis = COMMIT_MILLIS - 1000;
         List<EntityEvent> deliveries = new ArrayList<>();
         for (GroupLayout layout : LAYOUTS) {
             deliveries.add(drawEvent(random, Kind.WRITE, layout, eventMillis++, expected));
         }
-        List<EntityEvent> events = new ArrayList<>(deliveries);
+        boolean redelivers = random.nextBoolean();
         for (int remainingCount = random.nextInt(1, 12); remainingCount > 0; remainingCount--) {
-            events.add(drawEvent(
+            deliveries.add(drawEvent(
                     random, drawElement(random, kinds), drawElement(random, LAYOUTS), eventMillis++, expected));
-            if (random.nextBoolean()) {
-                events.add(drawElement(random, events));
+            if (redelivers && random.nextBoolean()) {
+                deliveries.add(drawElement(random, deliveries));
             }
         }
-        for (int delivery = 0; delivery < deliveryCount; delivery++) {
-            Collections.shuffle(events, random);
-            deliveries.addAll(events);
-        }
+        Collections.shuffle(deliveries, random);
 
         ChangeRule rule = new ChangeRule(LAYOUTS_BY_ID::get);
         StoredEntity entity = StoredEntity.ABSENT;
@@ -110,6 +107,15 @@ class EventOrderPropertyTest {
                 expected.replace(name, values.get(name));
                 yield new EntityUpdate(ID, Map.of(layout, Map.of(name, values.get(name))), eventMillis);
             }
+            case UPDATE_OF_ALL_GROUPS -> {
+                Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup = new HashMap<>();
+                for (GroupLayout updated : LAYOUTS) {
+                    Feature feature = drawElement(random, updated.getFeatures());
+                    valuesByGroup.put(updated, Map.of(feature.name(), FeatureValue.ofLongs(feature, random.nextInt())));
+                }
+                valuesByGroup.values().forEach(expected::putAll);
+                yield new EntityUpdate(ID, valuesByGroup, eventMillis);
+            }
             case DELETION -> {
                 expected.clear();
                 yield new EntityDeletion(ID, eventMillis);
@@ -117,7 +123,7 @@ class EventOrderPropertyTest {
         };
     }
 
-    private static GroupLayout createLayout(String groupName) {
+    static GroupLayout createLayout(String groupName) {
         return GroupLayout.of(new FeatureGroup(
                 CANDIDATE,
                 groupName,

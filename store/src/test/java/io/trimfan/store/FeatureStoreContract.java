@@ -14,17 +14,20 @@ import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.store.backend.StoreScan;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -299,6 +302,82 @@ public abstract class FeatureStoreContract {
 
             assertThat(scanEntities(store)).hasSize(3001).isEqualTo(scanEntities(source));
         }
+    }
+
+    @Test
+    void importKeepsEveryEntityThatTheStoreHas() {
+        PackedGroup imported = createGroup("tags", 2);
+        applyEvents(
+                new EntityWrite(1, List.of(createGroup("tags", 1))), new EntityDeletion(2, EntityEvent.NO_EVENT_TIME));
+        Map<Long, String> entities = scanEntities(store);
+
+        for (long id : entities.keySet()) {
+            assertFailure(
+                    store.importEntities(List.of(imported.layout()), List.of(createImport(id, imported))),
+                    Code.FAILED_PRECONDITION,
+                    "already has candidate id=" + id);
+        }
+
+        assertThat(scanEntities(store)).hasSize(2).isEqualTo(entities);
+    }
+
+    @Test
+    void importAndScanTakeAnEntityThatIsLargerThanAnyWrite() {
+        PackedGroup first = LargeGroups.createGroup("first", 21);
+        PackedGroup second = LargeGroups.createGroup("second", 21);
+        EntityChange large = createImport(1, first, second);
+
+        awaitResult(store.importEntities(
+                List.of(first.layout(), second.layout()),
+                List.of(large, createImport(2, LargeGroups.createGroup("first", 0)))));
+
+        Map<Long, String> entities = scanEntities(store);
+        assertThat(entities.keySet()).containsExactlyInAnyOrder(1L, 2L);
+        assertThat(Arrays.equals(
+                        HexFormat.of().parseHex(entities.get(1L)),
+                        large.content().row()))
+                .isTrue();
+    }
+
+    private static EntityChange createImport(long id, PackedGroup... groups) {
+        return EntityChange.ofImport(CANDIDATE, id, StoredEntity.ofRow(RowFormat.encode(1, List.of(groups))));
+    }
+
+    @Test
+    void oversizedUpdateFailsOnlyItsOwnCall() {
+        writeRow(1, LargeGroups.createGroup("history", 31));
+        List<EntityUpdate> oversized = List.of(LargeGroups.createUpdate(1, "history", EntityEvent.NO_EVENT_TIME));
+        List<CompletableFuture<?>> writes = new ArrayList<>();
+        List<CompletableFuture<?>> updates = new ArrayList<>();
+
+        // The calls that queue behind the first update share a commit.
+        for (long id = 2; id < 6; id++) {
+            updates.add(store.submitRows(CANDIDATE, oversized).outcomes());
+            writes.add(store.writeRows(CANDIDATE, createWrites(id, 1, createGroup("tags", 1))));
+        }
+
+        updates.forEach(update -> assertFailure(update, Code.TOO_LARGE, "16777348 bytes, above the limit of 16777216"));
+        assertThat(writes).allSatisfy(write -> assertThat(write).succeedsWithin(Duration.ofSeconds(60)));
+    }
+
+    @Test
+    void heldUpdateSurvivesACopy(@TempDir Path transferDirectory) {
+        long nowMillis = System.currentTimeMillis();
+        try (FeatureStore source = FeatureStore.open("sqlite:" + transferDirectory.resolve("source"))) {
+            awaitResult(source.submitRows(CANDIDATE, List.of(LargeGroups.createUpdate(1, "history", nowMillis)))
+                    .outcomes());
+            try (StoreScan scan = source.openScan()) {
+                importEntities(scan, store);
+            }
+        }
+        assertThat(fetchRow(1)).isNull();
+
+        applyEvents(createEvent(1, nowMillis - 1, Map.of(), LargeGroups.createGroup("history", 0)));
+
+        assertThat(fetchRow(1).toValues().values().stream()
+                        .filter(value -> !value.isNull())
+                        .map(FeatureValue::getLength))
+                .containsExactly(65_536);
     }
 
     @Test

@@ -11,16 +11,18 @@ public enum ChangeOutcome {
     APPLIED_TO_EXISTING,
     /** Newer events kept some of the groups or features. After such a deletion, the entity still has a row. */
     APPLIED_IN_PART,
-    /** Everything that the change names has a newer event. */
+    /** Everything that the change names has a newer event. For an import: the store already has the entity. */
     STALE_EVENT,
     /** The entity was deleted after the event. */
     DELETED,
-    /** The entity lacks a group that the update names. */
+    /** The entity lacks a group that the update names. An update with an event time waits for an older write. */
     NOTHING_TO_UPDATE,
     /** The entity has no row, and the event is older than {@link ChangeRule#RETENTION}. */
     EVENT_TOO_OLD,
     /** The stored entity cannot be decoded. This fails the call that made the change, and no other. */
-    MALFORMED_ENTITY;
+    MALFORMED_ENTITY,
+    /** A group or the entity would exceed its size limit. This fails the call that made the change, and no other. */
+    TOO_LARGE;
 
     private static final List<ChangeOutcome> VALUES = List.of(values());
 
@@ -32,7 +34,7 @@ public enum ChangeOutcome {
     public boolean isSkipped() {
         return switch (this) {
             case APPLIED_TO_ABSENT, APPLIED_TO_EXISTING, APPLIED_IN_PART -> false;
-            case STALE_EVENT, DELETED, NOTHING_TO_UPDATE, EVENT_TOO_OLD, MALFORMED_ENTITY -> true;
+            case STALE_EVENT, DELETED, NOTHING_TO_UPDATE, EVENT_TOO_OLD, MALFORMED_ENTITY, TOO_LARGE -> true;
         };
     }
 

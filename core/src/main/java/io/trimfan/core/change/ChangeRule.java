@@ -1,6 +1,7 @@
 package io.trimfan.core.change;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Sets;
 import io.trimfan.core.TrimfanException;
@@ -20,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a change does to an entity. A pure function, so every replica and every kind of store gets the same result. */
 public final class ChangeRule {
+    /**
+     * The latest rule. A store node replays each log entry with the version that the entry names, so the results of a
+     * released version must never change. See journal/rule-versions.md.
+     */
+    public static final int VERSION = 2;
+
     /** How long a deletion is remembered. An older event creates no row, because it may precede a forgotten deletion. */
     public static final Duration RETENTION = Duration.ofDays(7);
 
@@ -37,9 +44,15 @@ public final class ChangeRule {
     }
 
     private final LongFunction<@Nullable GroupLayout> layoutResolver;
+    private final int version;
 
     public ChangeRule(LongFunction<@Nullable GroupLayout> layoutResolver) {
+        this(layoutResolver, VERSION);
+    }
+
+    public ChangeRule(LongFunction<@Nullable GroupLayout> layoutResolver, int version) {
         this.layoutResolver = layoutResolver;
+        this.version = version;
     }
 
     /** Throws a {@link TrimfanException} if the change is malformed or uses an unknown layout. */
@@ -52,13 +65,35 @@ public final class ChangeRule {
                 var _ = decodeRow(content);
             }
             var _ = EntityMetadata.decode(content.metadata());
-            return new Result(ChangeOutcome.ofApplied(previous.hasRow()), content);
+            return version == 1 || previous.isAbsent()
+                    ? new Result(ChangeOutcome.ofApplied(previous.hasRow()), content)
+                    : new Result(ChangeOutcome.STALE_EVENT, previous);
         }
         try {
-            return applyEvent(previous, change, commitMillis);
+            return applyWithinLimits(previous, change, commitMillis);
         } catch (BufferUnderflowException | IndexOutOfBoundsException _) {
             throw invalidArgument("a change of %s id=%d has malformed parameters", change.scope(), change.id());
+        } catch (TrimfanException e) {
+            if (version == 1 || e.getCode() != TrimfanException.Code.TOO_LARGE) {
+                throw e;
+            }
+            return new Result(ChangeOutcome.TOO_LARGE, previous);
         }
+    }
+
+    /** Applies a change other than an import. Throws the cause instead of returning {@link ChangeOutcome#TOO_LARGE}. */
+    public Result applyWithinLimits(StoredEntity previous, EntityChange change, long commitMillis) {
+        Result result = applyEvent(previous, change, commitMillis);
+        long byteCount = result.entity().getByteCount();
+        boolean addsValues = change.kind() == EntityChange.Kind.WRITE || change.kind() == EntityChange.Kind.UPDATE;
+        if (version > 1 && addsValues && byteCount > Math.max(StoredEntity.MAX_BYTES, previous.getByteCount())) {
+            throw new TrimfanException(
+                    TrimfanException.Code.TOO_LARGE,
+                    "the entity would have %d bytes, above the limit of %d",
+                    byteCount,
+                    StoredEntity.MAX_BYTES);
+        }
+        return result;
     }
 
     /** Describes the difference between two states of an entity, for the change feed. */
@@ -96,25 +131,28 @@ public final class ChangeRule {
 
     /** Malformed metadata fails only the entity's writes. */
     private static long getRowExpiryMillis(StoredEntity entity) {
-        Long expiryMillis = entity.hasRow() && entity.metadata().length > 0 ? tryDecode(entity::getExpiryMillis) : null;
+        Long expiryMillis = entity.hasRow() && entity.metadata().length > 0
+                ? tryDecode(() -> EntityMetadata.decode(entity.metadata()).getGroupExpiryMillis())
+                : null;
         return expiryMillis == null ? StoredEntity.NEVER : expiryMillis;
     }
 
     private Result applyEvent(StoredEntity previous, EntityChange change, long commitMillis) {
         ByteBuffer parameters = ByteBuffer.wrap(change.content().metadata());
         long eventMillis = parameters.hasRemaining() ? parameters.getLong() : EntityChange.NO_EVENT_TIME;
-        EntityMetadata metadata = tryDecode(() -> EntityMetadata.decode(previous.metadata()));
         if (change.kind() == EntityChange.Kind.DELETE && eventMillis == EntityChange.NO_EVENT_TIME) {
             // The row is not decoded, so a malformed entity can be deleted.
-            EntityState state = new EntityState(null, metadata == null ? new EntityMetadata() : metadata, commitMillis);
+            EntityState state = requireNonNullElseGet(
+                    tryDecode(() -> decodeState(null, previous, commitMillis)),
+                    () -> decodeState(null, StoredEntity.ABSENT, commitMillis));
             var _ = state.applyDeletion(eventMillis);
             return new Result(ChangeOutcome.ofApplied(previous.hasRow()), state.encode());
         }
-        Row previousRow = previous.hasRow() ? tryDecode(() -> decodeRow(previous)) : null;
-        if (metadata == null || (previous.hasRow() && previousRow == null)) {
+        EntityState state =
+                tryDecode(() -> decodeState(previous.hasRow() ? decodeRow(previous) : null, previous, commitMillis));
+        if (state == null) {
             return new Result(ChangeOutcome.MALFORMED_ENTITY, previous);
         }
-        EntityState state = new EntityState(previousRow, metadata, commitMillis);
         ChangeOutcome outcome = switch (change.kind()) {
             case WRITE -> {
                 Row row = decodeRow(change.content());
@@ -133,9 +171,14 @@ public final class ChangeRule {
                 yield state.applyUpdate(revision, assignments, eventMillis);
             }
             case DELETE -> state.applyDeletion(eventMillis);
-            case EXPIRE, IMPORT -> ChangeOutcome.ofApplied(previous.hasRow());
+            case EXPIRE -> ChangeOutcome.ofApplied(previous.hasRow());
+            case IMPORT, IMPORT_PART -> throw invalidArgument("a change of kind=%s is not an event", change.kind());
         };
         return new Result(outcome, state.encode());
+    }
+
+    private EntityState decodeState(@Nullable Row row, StoredEntity entity, long commitMillis) {
+        return new EntityState(row, EntityMetadata.decode(entity.metadata()), commitMillis, version);
     }
 
     /** Returns null for malformed bytes. A layout that cannot be loaded at the moment is still an error. */

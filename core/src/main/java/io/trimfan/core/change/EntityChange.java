@@ -19,12 +19,22 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
         /** Replaces the groups that the content's row has. Parameters: each group's int64 time to live in milliseconds, or 0. */
         WRITE,
         DELETE,
-        /** Stores the content as it is, for a copy or a restore. */
+        /** Stores the content as it is, for a copy or a restore, unless the store has the entity. */
         IMPORT,
         /** Changes some features. Parameters: the int64 revision, and each {@link FeatureAssignment}. */
         UPDATE,
         /** Only removes what has expired, as every other change except an import does first. */
-        EXPIRE
+        EXPIRE,
+        /** See {@link ImportPart}. Only the replicated store takes it. */
+        IMPORT_PART;
+
+        /** Returns the first {@link ChangeRule#VERSION} that applies this kind safely. */
+        public int getMinRuleVersion() {
+            return switch (this) {
+                case WRITE, DELETE, UPDATE, EXPIRE -> 1;
+                case IMPORT, IMPORT_PART -> 2;
+            };
+        }
     }
 
     public static EntityChange ofWrite(Scope scope, long id, byte[] encodedRow) {

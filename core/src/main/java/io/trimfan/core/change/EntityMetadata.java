@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The event times and expiry times of one entity, in milliseconds since the Unix epoch. Mutable. */
 final class EntityMetadata {
@@ -23,6 +24,9 @@ final class EntityMetadata {
      * int64 expiry time, and an int32 count of features, each a name and an int64 time. A name follows its uint16 length.
      */
     private static final byte VERSION = 1;
+
+    /** Starts the name of a record that is not a group's. A group's name has no control characters. */
+    static final String RESERVED_PREFIX = "\0";
 
     /** The times of one group. They outlast a group that has expired. */
     static final class GroupTimes {
@@ -61,8 +65,24 @@ final class EntityMetadata {
                 + ChangeRule.RETENTION.toMillis();
     }
 
+    /** Like {@link #getExpiryMillis} with a row, but ignores what no read sees. */
+    long getGroupExpiryMillis() {
+        return listGroupNames().mapToLong(name -> getTimes(name).expiryMillis).reduce(StoredEntity.NEVER, Math::min);
+    }
+
+    long getLatestEventMillis() {
+        return timesByGroup.values().stream()
+                .mapToLong(
+                        times -> times.updateMillisByFeature.values().stream().reduce(times.writeMillis, Math::max))
+                .reduce(NO_TIME, Math::max);
+    }
+
+    private Stream<String> listGroupNames() {
+        return timesByGroup.keySet().stream().filter(name -> !name.startsWith(RESERVED_PREFIX));
+    }
+
     Set<String> findGroupsThatExpireEarlier(EntityMetadata other) {
-        return timesByGroup.keySet().stream()
+        return listGroupNames()
                 .filter(groupName -> getTimes(groupName).expiryMillis < other.getTimes(groupName).expiryMillis)
                 .collect(ImmutableSet.toImmutableSet());
     }
@@ -115,13 +135,13 @@ final class EntityMetadata {
         }
     }
 
-    private static void writeName(ByteArrayDataOutput output, String name) {
+    static void writeName(ByteArrayDataOutput output, String name) {
         byte[] bytes = name.getBytes(UTF_8);
         output.writeShort(bytes.length);
         output.write(bytes);
     }
 
-    private static String readName(ByteBuffer input) {
+    static String readName(ByteBuffer input) {
         byte[] bytes = new byte[Short.toUnsignedInt(input.getShort())];
         input.get(bytes);
         return new String(bytes, UTF_8);

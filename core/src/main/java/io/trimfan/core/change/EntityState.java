@@ -1,18 +1,25 @@
 package io.trimfan.core.change;
 
 import static io.trimfan.core.change.EntityMetadata.NO_TIME;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.EntityMetadata.GroupTimes;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.value.FeatureValue;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,28 +29,36 @@ import org.jspecify.annotations.Nullable;
 final class EntityState {
     private final Map<String, PackedGroup> groupsByName = new LinkedHashMap<>();
     private final EntityMetadata metadata;
+    private final HeldUpdates heldUpdates;
     private final long commitMillis;
+    private final boolean isVersion1;
     private long revision;
 
-    /** Leaves out the groups that have expired. */
-    EntityState(@Nullable Row row, EntityMetadata metadata, long commitMillis) {
+    /** Leaves out the groups that have expired. Throws {@code DATA_LOSS} if {@code metadata} has a malformed update. */
+    EntityState(@Nullable Row row, EntityMetadata metadata, long commitMillis, int ruleVersion) {
         this.metadata = metadata;
         this.commitMillis = commitMillis;
+        isVersion1 = ruleVersion == 1;
+        heldUpdates = isVersion1 ? new HeldUpdates() : HeldUpdates.extractFrom(metadata);
         if (row != null) {
             revision = row.getRevision();
             row.copyGroups().forEach(group -> groupsByName.put(getName(group.layout()), group));
         }
-        metadata.timesByGroup.forEach((groupName, times) -> {
-            if (times.expiryMillis <= commitMillis) {
-                removeGroup(groupName);
-                times.expiryMillis = StoredEntity.NEVER;
-                times.updateMillisByFeature.clear();
-                if (times.writeMillis != NO_TIME) {
-                    // A tie applies, so a redelivery of the expired write would bring the group back.
-                    times.writeMillis++;
-                }
-            }
-        });
+        // In this order, the result is the same whether one change removes the groups or several do.
+        metadata.timesByGroup.entrySet().stream()
+                .filter(entry -> entry.getValue().expiryMillis <= commitMillis)
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().expiryMillis))
+                .forEachOrdered(entry -> expireGroup(entry.getKey(), entry.getValue()));
+    }
+
+    private void expireGroup(String groupName, GroupTimes times) {
+        removeGroup(groupName, times, times.writeMillis);
+        times.expiryMillis = StoredEntity.NEVER;
+        times.updateMillisByFeature.clear();
+        if (times.writeMillis != NO_TIME) {
+            // A tie applies, so a redelivery of the expired write would bring the group back.
+            times.writeMillis++;
+        }
     }
 
     ChangeOutcome applyWrite(Row row, long eventMillis, long[] ttlMillis) {
@@ -55,27 +70,65 @@ final class EntityState {
             return ChangeOutcome.EVENT_TOO_OLD;
         }
         List<PackedGroup> groups = row.copyGroups();
-        int writtenCount = 0;
-        boolean keptUpdates = false;
+        boolean changed = false;
+        boolean partial = false;
         for (int index = 0; index < groups.size(); index++) {
-            PackedGroup group = groups.get(index);
-            GroupTimes times = metadata.getTimes(getName(group.layout()));
-            if (isBefore(eventMillis, times.writeMillis)) {
-                continue;
-            }
-            PackedGroup previous = groupsByName.put(getName(group.layout()), group);
-            times.expiryMillis = ttlMillis[index] == 0 ? StoredEntity.NEVER : commitMillis + ttlMillis[index];
-            writtenCount++;
-            if (eventMillis != NO_TIME) {
-                times.writeMillis = eventMillis;
-                keptUpdates |= keepNewerUpdates(previous, group.layout(), times);
-            }
+            ChangeOutcome outcome = writeGroup(groups.get(index), eventMillis, ttlMillis[index]);
+            changed |= !outcome.isSkipped();
+            partial |= outcome != ChangeOutcome.APPLIED_TO_EXISTING;
         }
-        if (writtenCount == 0) {
+        boolean released = applyHeldUpdates();
+        if (!changed && !released) {
             return ChangeOutcome.STALE_EVENT;
         }
         revision = row.getRevision();
-        return selectOutcome(existed, keptUpdates || writtenCount < groups.size());
+        return selectOutcome(existed, partial || released);
+    }
+
+    /** Returns {@code APPLIED_TO_EXISTING}, {@code APPLIED_IN_PART} or {@code STALE_EVENT}. */
+    private ChangeOutcome writeGroup(PackedGroup group, long eventMillis, long ttlMillis) {
+        String groupName = getName(group.layout());
+        heldUpdates.recordWrite(groupName, eventMillis);
+        GroupTimes times = metadata.getTimes(groupName);
+        boolean replacesExpiredWrite = !isVersion1
+                && times.writeMillis == eventMillis + 1
+                && WriteFingerprints.hasOtherWriteAt(metadata, group, eventMillis, ttlMillis);
+        if (isBefore(eventMillis, times.writeMillis) && !replacesExpiredWrite) {
+            return ChangeOutcome.STALE_EVENT;
+        }
+        PackedGroup previous = groupsByName.put(groupName, group);
+        long previousExpiryMillis = times.expiryMillis;
+        times.expiryMillis = ttlMillis == 0 ? StoredEntity.NEVER : commitMillis + ttlMillis;
+        if (eventMillis == NO_TIME) {
+            return ChangeOutcome.APPLIED_TO_EXISTING;
+        }
+        times.writeMillis = eventMillis;
+        if (!isVersion1) {
+            WriteFingerprints.recordWrite(metadata, group, eventMillis, ttlMillis);
+        }
+        if (!keepNewerUpdates(previous, group.layout(), times)) {
+            return ChangeOutcome.APPLIED_TO_EXISTING;
+        }
+        boolean changesNothing = times.expiryMillis == previousExpiryMillis
+                && times.updateMillisByFeature.size()
+                        == group.layout().getFeatures().size();
+        return changesNothing && !isVersion1 ? ChangeOutcome.STALE_EVENT : ChangeOutcome.APPLIED_IN_PART;
+    }
+
+    /** Returns whether any value was set. */
+    private boolean applyHeldUpdates() {
+        boolean applied = false;
+        for (HeldUpdates.ReleasedUpdate update : heldUpdates.releaseUpdates(this::findLayout)) {
+            try {
+                applied |= assignFeatures(update.assignments(), update.eventMillis()) > 0;
+            } catch (TrimfanException e) {
+                // In the order of events, the write succeeds and an oversized update is refused.
+                if (e.getCode() != TrimfanException.Code.TOO_LARGE) {
+                    throw e;
+                }
+            }
+        }
+        return applied;
     }
 
     /** Restores the features of {@code previous} that were updated after the group's write, and returns whether there are any. */
@@ -85,7 +138,9 @@ final class EntityState {
             times.updateMillisByFeature.clear();
             return false;
         }
-        replaceValues(layout, Maps.filterKeys(previous.toValues(), times.updateMillisByFeature::containsKey));
+        groupsByName.put(
+                getName(layout),
+                replaceValues(layout, Maps.filterKeys(previous.toValues(), times.updateMillisByFeature::containsKey)));
         return true;
     }
 
@@ -93,52 +148,78 @@ final class EntityState {
         if (isBefore(eventMillis, metadata.deletionMillis)) {
             return ChangeOutcome.DELETED;
         }
-        if (assignments.isEmpty()
-                || !assignments.stream().map(FeatureAssignment::layout).allMatch(this::hasGroup)) {
+        Set<String> missingGroups = assignments.stream()
+                .map(FeatureAssignment::layout)
+                .filter(layout -> !hasGroup(layout))
+                .map(EntityState::getName)
+                .collect(Collectors.toSet());
+        if (assignments.isEmpty() || !missingGroups.isEmpty()) {
+            if (!isVersion1 && eventMillis != NO_TIME) {
+                heldUpdates.addUpdate(eventMillis, assignments, missingGroups);
+            }
             return ChangeOutcome.NOTHING_TO_UPDATE;
         }
-        Map<GroupLayout, Map<String, FeatureValue>> valuesByLayout = new HashMap<>();
-        boolean partial = false;
-        for (FeatureAssignment assignment : assignments) {
-            GroupTimes times = metadata.getTimes(getName(assignment.layout()));
-            String featureName = assignment.getFeatureName();
-            if (isBefore(eventMillis, times.getEventMillis(featureName))) {
-                partial = true;
-                continue;
-            }
-            valuesByLayout
-                    .computeIfAbsent(assignment.layout(), _ -> new HashMap<>())
-                    .put(featureName, assignment.value());
-            if (eventMillis > times.writeMillis) {
-                times.updateMillisByFeature.put(featureName, eventMillis);
-            }
-        }
-        if (valuesByLayout.isEmpty()) {
+        int assignedCount = assignFeatures(assignments, eventMillis);
+        if (assignedCount == 0) {
             return ChangeOutcome.STALE_EVENT;
         }
-        valuesByLayout.forEach(this::replaceValues);
         revision = newRevision;
-        return selectOutcome(true, partial);
+        return selectOutcome(true, assignedCount < assignments.size());
     }
 
-    /** A later update does not save a group: in the order of events, it had nothing to update. */
+    /** Applies the assignments that have no newer event, and returns their number. Changes nothing if it throws. */
+    private int assignFeatures(List<FeatureAssignment> assignments, long eventMillis) {
+        List<FeatureAssignment> newest = assignments.stream()
+                .filter(assignment -> !isBefore(
+                        eventMillis,
+                        metadata.getTimes(getName(assignment.layout())).getEventMillis(assignment.getFeatureName())))
+                .toList();
+        Map<GroupLayout, Map<String, FeatureValue>> valuesByLayout = new HashMap<>();
+        newest.forEach(assignment -> valuesByLayout
+                .computeIfAbsent(assignment.layout(), _ -> new HashMap<>())
+                .put(assignment.getFeatureName(), assignment.value()));
+        List<PackedGroup> groups = new ArrayList<>();
+        valuesByLayout.forEach((layout, values) -> groups.add(replaceValues(layout, values)));
+        groups.forEach(group -> groupsByName.put(getName(group.layout()), group));
+        for (FeatureAssignment assignment : newest) {
+            GroupTimes times = metadata.getTimes(getName(assignment.layout()));
+            if (eventMillis > times.writeMillis) {
+                times.updateMillisByFeature.put(assignment.getFeatureName(), eventMillis);
+            }
+            heldUpdates.recordAssignment(assignment, eventMillis);
+        }
+        return newest.size();
+    }
+
+    /** A later update does not save a group, but it is held for a write that lies between the two. */
     ChangeOutcome applyDeletion(long eventMillis) {
         if (isBefore(eventMillis, metadata.deletionMillis)) {
             return ChangeOutcome.STALE_EVENT;
         }
         metadata.deletionMillis =
-                Math.max(metadata.deletionMillis, eventMillis == NO_TIME ? commitMillis : eventMillis);
-        metadata.timesByGroup.values().removeIf(times -> !isBefore(eventMillis, times.writeMillis));
+                Math.max(metadata.deletionMillis, eventMillis == NO_TIME ? getUntimedDeletionMillis() : eventMillis);
+        heldUpdates.recordDeletion(eventMillis);
         List<String> groupNames = List.copyOf(groupsByName.keySet());
-        groupNames.stream()
-                .filter(name -> !metadata.timesByGroup.containsKey(name))
-                .forEach(this::removeGroup);
+        for (String groupName : groupNames) {
+            GroupTimes times = metadata.getTimes(groupName);
+            if (!isBefore(eventMillis, times.writeMillis)) {
+                removeGroup(groupName, times, metadata.deletionMillis);
+            }
+        }
+        metadata.timesByGroup.values().removeIf(times -> !isBefore(eventMillis, times.writeMillis));
         return !groupNames.isEmpty() && groupsByName.size() == groupNames.size()
                 ? ChangeOutcome.STALE_EVENT
                 : selectOutcome(!groupNames.isEmpty(), !groupsByName.isEmpty());
     }
 
+    /** Such a deletion follows every event that it removes, even one whose source has a clock that is ahead. */
+    private long getUntimedDeletionMillis() {
+        long latestMillis = Math.max(metadata.getLatestEventMillis(), heldUpdates.getLatestEventMillis());
+        return isVersion1 ? commitMillis : Math.max(commitMillis, latestMillis + 1);
+    }
+
     StoredEntity encode() {
+        heldUpdates.writeTo(metadata, commitMillis);
         if (!groupsByName.isEmpty()) {
             return new StoredEntity(RowFormat.encode(revision, List.copyOf(groupsByName.values())), metadata.encode());
         }
@@ -147,23 +228,49 @@ final class EntityState {
                 : new StoredEntity(StoredEntity.ABSENT.row(), metadata.encode());
     }
 
-    private void replaceValues(GroupLayout layout, Map<String, FeatureValue> newValues) {
-        groupsByName.computeIfPresent(getName(layout), (_, group) -> {
-            Map<String, FeatureValue> values = new HashMap<>(group.toValues());
-            values.putAll(newValues);
-            return PackedGroup.of(layout, values);
-        });
+    /** Returns a copy of the group, which must exist, with {@code newValues}. */
+    private PackedGroup replaceValues(GroupLayout layout, Map<String, FeatureValue> newValues) {
+        Map<String, FeatureValue> values =
+                new HashMap<>(requireNonNull(groupsByName.get(getName(layout))).toValues());
+        values.putAll(newValues);
+        return PackedGroup.of(layout, values);
     }
 
     /**
-     * The rest of the row needs a new revision, on which all replicas and copies agree whenever they remove the group. A
-     * layout ID is a hash, so the result is as random as the old revision.
+     * Holds the group's updates that follow {@code removalMillis}. The rest of the row needs a new revision, on which all
+     * replicas and copies agree whenever they remove the group. A layout ID is a hash, so the result is as random as the
+     * old revision.
      */
-    private void removeGroup(String groupName) {
+    private void removeGroup(String groupName, GroupTimes times, long removalMillis) {
         PackedGroup removed = groupsByName.remove(groupName);
-        if (removed != null) {
-            revision = (revision ^ removed.layout().getId()) & Long.MAX_VALUE;
+        if (removed == null) {
+            return;
         }
+        GroupLayout layout = removed.layout();
+        revision = (revision ^ layout.getId()) & Long.MAX_VALUE;
+        heldUpdates.recordGroupRemoval(groupName);
+        if (!isVersion1 && !times.updateMillisByFeature.isEmpty()) {
+            Map<String, FeatureValue> values = removed.toValues();
+            Map<Long, List<FeatureAssignment>> assignmentsByTime = new TreeMap<>();
+            times.updateMillisByFeature.forEach((featureName, updateMillis) -> {
+                FeatureValue value = values.get(featureName);
+                if (updateMillis > removalMillis && value != null) {
+                    assignmentsByTime
+                            .computeIfAbsent(updateMillis, _ -> new ArrayList<>())
+                            .add(new FeatureAssignment(layout, layout.indexOf(featureName), value));
+                }
+            });
+            assignmentsByTime.forEach(
+                    (updateMillis, assignments) -> heldUpdates.addUpdate(updateMillis, assignments, Set.of(groupName)));
+        }
+    }
+
+    private @Nullable GroupLayout findLayout(long layoutId) {
+        return groupsByName.values().stream()
+                .map(PackedGroup::layout)
+                .filter(layout -> layout.getId() == layoutId)
+                .findAny()
+                .orElse(null);
     }
 
     private boolean hasGroup(GroupLayout layout) {

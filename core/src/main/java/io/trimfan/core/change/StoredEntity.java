@@ -21,6 +21,9 @@ public record StoredEntity(byte[] row, byte[] metadata) {
     /** The expiry time of what does not expire. */
     public static final long NEVER = Long.MAX_VALUE;
 
+    /** The limit on {@link #getByteCount} for a change that enlarges the entity. A page of a scan must fit a frame. */
+    public static final int MAX_BYTES = 126 << 20;
+
     /** The first byte of an encoding with metadata. A row starts with its format version, which is lower. */
     private static final byte METADATA_MARKER = (byte) 0x80;
 
@@ -69,6 +72,10 @@ public record StoredEntity(byte[] row, byte[] metadata) {
     /** Returns the first time at which {@link EntityChange#ofExpiry} changes this entity, or {@link #NEVER}. */
     public long getExpiryMillis() {
         return metadata.length == 0 ? NEVER : EntityMetadata.decode(metadata).getExpiryMillis(hasRow());
+    }
+
+    public long getByteCount() {
+        return (long) row.length + metadata.length;
     }
 
     public boolean hasRow() {

@@ -2,6 +2,7 @@ package io.trimfan.ingest.transfer;
 
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -9,6 +10,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
@@ -18,7 +20,6 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
-import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,6 +38,9 @@ import java.util.function.Supplier;
 /** Moves every entity with its revision, event times and expiry, and verifies the result. All methods block. */
 public final class StoreTransfer {
     private static final int MAX_PENDING_PAGES = 12;
+
+    /** Well below the limit of the target's queue. A larger entity is sent alone. */
+    private static final long MAX_PENDING_BYTES = 64 << 20;
 
     /** Covers the difference between the clocks of this machine and of the stores. */
     private static final Duration HORIZON_MARGIN = Duration.ofMinutes(1);
@@ -142,16 +146,33 @@ public final class StoreTransfer {
 
     private static EntityCounts importEntities(StoreScan scan, FeatureStore target, LongAccumulator firstExpiryMillis) {
         List<GroupLayout> layouts = scan.readLayouts();
-        Queue<CompletableFuture<?>> pendingImports = new ArrayDeque<>();
+        Queue<PendingImport> pendingImports = new ArrayDeque<>();
         EntityCounts counts = EntityCounts.drainScan(scan, page -> {
-            if (pendingImports.size() == MAX_PENDING_PAGES) {
-                awaitResult(pendingImports.remove());
+            // A page is limited by its count of entities in some stores, and in the backups of those.
+            for (List<EntityChange> entities :
+                    countBytes(page) > MAX_PENDING_BYTES ? Lists.partition(page, 1) : List.of(page)) {
+                long byteCount = countBytes(entities);
+                while (!pendingImports.isEmpty()
+                        && (pendingImports.size() == MAX_PENDING_PAGES
+                                || pendingImports.stream()
+                                                        .mapToLong(PendingImport::byteCount)
+                                                        .sum()
+                                                + byteCount
+                                        > MAX_PENDING_BYTES)) {
+                    awaitResult(pendingImports.remove().result());
+                }
+                pendingImports.add(new PendingImport(target.importEntities(layouts, entities), byteCount));
             }
-            pendingImports.add(target.importEntities(layouts, page));
             page.forEach(entity -> firstExpiryMillis.accumulate(entity.content().getExpiryMillis()));
         });
-        pendingImports.forEach(StoreFutures::awaitResult);
+        pendingImports.forEach(pending -> awaitResult(pending.result()));
         return counts;
+    }
+
+    private record PendingImport(CompletableFuture<?> result, long byteCount) {}
+
+    private static long countBytes(List<EntityChange> entities) {
+        return entities.stream().mapToLong(ChangeBatch::getEncodedSize).sum();
     }
 
     private static long computeDigest(Supplier<StoreScan> store, long timeMillis) {

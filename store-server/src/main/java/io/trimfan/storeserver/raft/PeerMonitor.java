@@ -1,10 +1,13 @@
 package io.trimfan.storeserver.raft;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.RateLimiter;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.change.ChangeRule;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.StoreMember;
@@ -46,23 +49,29 @@ public final class PeerMonitor {
     private final StoreNodeOptions options;
     private final PeerClient peers;
     private final ReplicaEvents events;
+    private final ShardClock clock;
 
     /** For each shard, the status with the highest applied index, whose list of that shard's members is the newest. */
     private final Map<Integer, NodeStatus> newestStatuses = new ConcurrentHashMap<>();
 
     private final Map<Integer, Long> healthyNanosByNodeId = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> lowOnSpaceByNodeId = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> ruleVersionsByNodeId = new ConcurrentHashMap<>();
     private final AtomicInteger roundCount = new AtomicInteger();
     private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
     private volatile long leaderConfirmedNanos = System.nanoTime();
 
-    public PeerMonitor(StoreNodeOptions options, PeerClient peers, ReplicaEvents events) {
+    public PeerMonitor(StoreNodeOptions options, PeerClient peers, ReplicaEvents events, ShardClock clock) {
         this.options = options;
         this.peers = peers;
         this.events = events;
+        this.clock = clock;
     }
 
-    /** Polls this shard's voters and one voter of another shard, and calls {@code listener} after each response. */
+    /**
+     * Polls this shard's voters, one voter of another shard, and the listeners that are not known to have the latest rule
+     * version. Calls {@code listener} after each response.
+     */
     public void startRound(
             NodeIdentity identity,
             Supplier<PeerState> ownState,
@@ -73,6 +82,10 @@ public final class PeerMonitor {
         Consumer<PeerState> recorder = state -> {
             NodeStatus status = state.status();
             recordStatus(status, startNanos);
+            ruleVersionsByNodeId.put(status.nodeId(), requireNonNullElse(state.ruleVersion(), 1));
+            if (state.clockMillis() != null) {
+                clock.recordSample(status.nodeId(), state.clockMillis(), startNanos, System.nanoTime());
+            }
             lowOnSpaceByNodeId.put(status.nodeId(), state.lowOnSpace());
             if (status.shard() == identity.shard() && state.log() != null) {
                 statuses.put(status.nodeId(), status);
@@ -84,8 +97,15 @@ public final class PeerMonitor {
                 listener.accept(round, statuses);
             }
         };
+        clock.setVoterIds(listMembers(identity.shard())
+                .filter(StoreMember::voter)
+                .map(StoreMember::id)
+                .toList());
         recorder.accept(ownState.get());
         List<StoreMember> targets = new ArrayList<>(listTargets(identity.shard()));
+        listMembers(identity.shard())
+                .filter(member -> !member.voter() && getRuleVersion(member) < ChangeRule.VERSION)
+                .forEach(targets::add);
         int otherShard = Math.floorMod(roundCount.incrementAndGet(), identity.shardCount());
         if (otherShard != identity.shard()) {
             List<StoreMember> voters = listTargets(otherShard);
@@ -191,6 +211,15 @@ public final class PeerMonitor {
         return nodeIds.size() > voters.size() / 2
                 ? "the disks of nodes %s are almost full, so the shard refuses writes".formatted(nodeIds)
                 : null;
+    }
+
+    /** Returns the latest rule version that {@code member} is known to apply. */
+    int getRuleVersion(StoreMember member) {
+        return ruleVersionsByNodeId.getOrDefault(member.id(), 1);
+    }
+
+    public ShardClock getClock() {
+        return clock;
     }
 
     public boolean hasConfirmedLeaderSince(long nanos) {

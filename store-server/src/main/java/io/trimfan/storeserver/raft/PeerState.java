@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param founderDiskIds the disk IDs from which the store's ID derives, or empty if the node has joined no store
  * @param log null unless the node has opened its log
  * @param lowOnSpace whether less than the reserve of the node's disk is free
+ * @param clockMillis the node's wall clock, or null if it has rule version 1
+ * @param ruleVersion the latest {@link io.trimfan.core.change.ChangeRule#VERSION} that the node can apply, or null for 1
  */
 public record PeerState(
         NodeStatus status,
         UUID diskId,
         List<UUID> founderDiskIds,
         @Nullable LogState log,
-        boolean lowOnSpace) {}
+        boolean lowOnSpace,
+        @Nullable Long clockMillis,
+        @Nullable Integer ruleVersion) {}

@@ -4,7 +4,11 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.ChangeRule;
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.storeserver.state.LogEntry;
+import io.trimfan.storeserver.state.ShardStateMachine;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -20,23 +24,66 @@ public final class Proposals {
 
     private final RatisClient ratis;
     private final RaftSender sender;
+    private final ShardStateMachine stateMachine;
+    private final Membership membership;
+    private final PeerMonitor monitor;
     private final Cache<Long, CompletableFuture<RaftClientReply>> repliesByProposalId =
             CacheBuilder.newBuilder().expireAfterWrite(COMMIT_TIMEOUT).build();
 
     /** Starts at random, so that an ID from before a restart matches nothing. */
     private final AtomicLong lastProposalId = new AtomicLong(new SecureRandom().nextLong());
 
-    Proposals(RatisClient ratis, RaftSender sender) {
+    Proposals(
+            RatisClient ratis,
+            RaftSender sender,
+            ShardStateMachine stateMachine,
+            Membership membership,
+            PeerMonitor monitor) {
         this.ratis = ratis;
         this.sender = sender;
+        this.stateMachine = stateMachine;
+        this.membership = membership;
+        this.monitor = monitor;
     }
 
     /** Appends batches, joined as {@link ByteStrings}, and returns the ID to pass to {@link #awaitResults}. */
     public long proposeEntry(byte[] joinedBatches) {
         long proposalId = lastProposalId.incrementAndGet();
+        ShardClock clock = monitor.getClock();
+        long commitMillis = clock.findTimeMillis(System.nanoTime()).orElseGet(clock::getOwnMillis);
         repliesByProposalId.put(
-                proposalId, ratis.appendEntry(LogEntry.encode(System.currentTimeMillis(), joinedBatches)));
+                proposalId, ratis.appendEntry(LogEntry.encode(selectRuleVersion(), commitMillis, joinedBatches)));
         return proposalId;
+    }
+
+    /** A rule version starts once every member has it, because a member that lacks it cannot apply the entry. */
+    private int selectRuleVersion() {
+        int appliedVersion = stateMachine.getRuleVersion();
+        if (appliedVersion == ChangeRule.VERSION) {
+            return appliedVersion;
+        }
+        return Math.clamp(
+                membership.listMembers().stream()
+                        .mapToInt(monitor::getRuleVersion)
+                        .min()
+                        .orElse(appliedVersion),
+                appliedVersion,
+                ChangeRule.VERSION);
+    }
+
+    /** Throws unless the shard has started the rule version that each change needs. It never returns to an earlier one. */
+    void checkRuleVersion(ChangeBatch batch) {
+        int appliedVersion = stateMachine.getRuleVersion();
+        for (EntityChange change : batch.changes()) {
+            if (change.kind().getMinRuleVersion() > appliedVersion) {
+                throw new TrimfanException(
+                        Code.UNAVAILABLE,
+                        "a change of kind=%s needs rule version %d, and the shard has %d; upgrade all of the store's nodes",
+                        change.kind(),
+                        change.kind().getMinRuleVersion(),
+                        appliedVersion);
+            }
+        }
     }
 
     /** Blocks until the entry is applied, and returns the results of its batches, joined as {@link ByteStrings}. */

@@ -73,6 +73,7 @@ public final class RaftReplica implements AutoCloseable {
             Path raftDirectory,
             Path rowsDirectory,
             PeerClient client,
+            PeerMonitor monitor,
             ReplicaEvents events)
             throws IOException {
         this.identity = identity;
@@ -87,9 +88,9 @@ public final class RaftReplica implements AutoCloseable {
         RatisClient ratis =
                 new RatisClient(division.getRaftServer(), division.getMemberId().getGroupId());
         receiver = new RaftReceiver(division, guard);
-        proposals = new Proposals(ratis, sender);
-        forwarder = new WriteForwarder(division.getInfo(), peers, proposals);
         membership = new Membership(division, ratis, sender, peers);
+        proposals = new Proposals(ratis, sender, stateMachine, membership, monitor);
+        forwarder = new WriteForwarder(division.getInfo(), peers, proposals);
         snapshots = new SnapshotScheduler(stateMachine, ratis, sender, options.snapshotBytes());
         handover = new LeaderHandover(division, ratis, sender);
     }

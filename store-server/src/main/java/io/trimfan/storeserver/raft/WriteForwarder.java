@@ -76,7 +76,7 @@ public final class WriteForwarder implements AutoCloseable {
                     ChangeBatch.MAX_BYTES);
         }
         // An entry that cannot be decoded would stop every replica.
-        var _ = ChangeBatch.decode(ByteBuffer.wrap(encodedBatch));
+        proposals.checkRuleVersion(ChangeBatch.decode(ByteBuffer.wrap(encodedBatch)));
         if (!queuedBytePermits.tryAcquire(encodedBatch.length + QUEUED_BATCH_OVERHEAD_BYTES)) {
             throw new TrimfanException(
                     Code.RESOURCE_EXHAUSTED,

@@ -52,6 +52,7 @@ final class Database implements AutoCloseable {
     private final Path directory;
     private final Consumer<Throwable> failureListener;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final PartialEntryLock partialEntryLock = new PartialEntryLock();
     private final WriteOptions writeOptions;
     private final RocksDB rocks;
     private final EntityCache cache;
@@ -186,6 +187,14 @@ final class Database implements AutoCloseable {
 
     /** Writes a durable copy, mostly of hard links, and returns its last entry. Writes may continue meanwhile. */
     TermIndex createCheckpoint(Path target) {
+        return partialEntryLock.runBetweenEntries(() -> writeCheckpoint(target));
+    }
+
+    PartialEntryLock getPartialEntryLock() {
+        return partialEntryLock;
+    }
+
+    private TermIndex writeCheckpoint(Path target) {
         try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
             checkpoint.createCheckpoint(target.toString());
             try (Options options = new Options();

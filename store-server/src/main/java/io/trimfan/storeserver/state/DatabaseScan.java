@@ -18,7 +18,8 @@ final class DatabaseScan implements Scan {
 
     DatabaseScan(Database database, Runnable closeListener) {
         this.closeListener = closeListener;
-        cursor = database.openCursor(new byte[0], Keys.APPLIED_STATE);
+        cursor = database.getPartialEntryLock()
+                .runBetweenEntries(() -> database.openCursor(new byte[0], Keys.APPLIED_STATE));
         try {
             Database.KeyValue state = cursor.readNext();
             index = AppliedState.decode(state == null ? null : state.value()).index();

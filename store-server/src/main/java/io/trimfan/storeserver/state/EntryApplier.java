@@ -14,19 +14,27 @@ import io.trimfan.core.row.GroupLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import org.apache.ratis.server.protocol.TermIndex;
 
-/** Applies log entries to a database. The result depends on the entries alone. One thread uses it. */
+/** Applies log entries to a database. The result depends on the entries alone, and the memory on no entity's size but the largest. One thread uses it. */
 final class EntryApplier {
     /** An entry with writes removes fewer expired entities, because its writers wait for it. */
     private static final int MAX_EXPIRIES_PER_ENTRY = 1000;
 
     private static final int MAX_EXPIRIES_PER_EMPTY_ENTRY = 10_000;
+
+    /** From rule version 2 on, so that the expiry of large entities does not hold up the writes and the proofs. */
+    private static final long MAX_EXPIRY_BYTES_PER_ENTRY = 32 << 20;
+
+    /** A transaction stops holding further entities in memory at this size. It does not affect any result. */
+    static final long MAX_BUFFERED_BYTES = 32 << 20;
 
     private final Database database;
     private final ExpiryIndex expiryIndex;
@@ -38,6 +46,7 @@ final class EntryApplier {
 
     private final Map<Long, GroupLayout> storedLayouts = new ConcurrentHashMap<>();
     private volatile LogClock clock;
+    private volatile int ruleVersion;
     private AppliedState state;
 
     EntryApplier(Database database, int maxHistoryEntityCount, LongConsumer changeCounter) {
@@ -47,6 +56,8 @@ final class EntryApplier {
         expiryIndex = new ExpiryIndex(database);
         state = AppliedState.decode(database.readValue(Keys.APPLIED_STATE));
         storedLayouts.putAll(parseLayouts(ShardReader.readLayouts(database)));
+        byte[] version = database.readValue(Keys.RULE_VERSION);
+        ruleVersion = version == null ? 1 : version[0];
         byte[] time = database.readValue(Keys.CLOCK);
         clock = new LogClock(time == null ? 0 : Longs.fromByteArray(time), new ChangeRule(storedLayouts::get));
     }
@@ -56,13 +67,27 @@ final class EntryApplier {
         return new ShardReader(database, clock);
     }
 
+    /** Any thread may call this. */
+    int getRuleVersion() {
+        return ruleVersion;
+    }
+
     TermIndex getLastEntry() {
         return state.toTermIndex();
     }
 
-    /** Applies {@code entry} atomically, and returns the {@link BatchResults} of its batches. */
+    /** Returns the {@link BatchResults} of the batches. Checkpoints and scans see all of {@code entry} or none of it. */
     List<byte[]> applyEntry(TermIndex position, LogEntry entry) {
-        Transaction transaction = new Transaction(database);
+        try (Transaction transaction = new Transaction(database)) {
+            return applyEntry(transaction, position, entry);
+        }
+    }
+
+    private List<byte[]> applyEntry(Transaction transaction, TermIndex position, LogEntry entry) {
+        if (entry.ruleVersion() > ruleVersion) {
+            ruleVersion = entry.ruleVersion();
+            transaction.writeValue(Keys.RULE_VERSION, new byte[] {(byte) ruleVersion});
+        }
         List<RowTransition> changedEntities = applyExpiries(transaction, entry);
         List<byte[]> results = new ArrayList<>();
         for (ChangeBatch batch : entry.batches()) {
@@ -71,11 +96,7 @@ final class EntryApplier {
                     batch,
                     entry.commitTimeMillis(),
                     () -> applyBatch(
-                            transaction.beginNested(),
-                            position.getIndex(),
-                            entry.commitTimeMillis(),
-                            batch,
-                            changedEntities)));
+                            transaction, position.getIndex(), entry.commitTimeMillis(), batch, changedEntities)));
         }
         if (entry.batches().isEmpty()) {
             WriterSessions.expireSession(database, transaction, entry.commitTimeMillis());
@@ -90,21 +111,43 @@ final class EntryApplier {
         return results;
     }
 
-    /** Applies all of {@code batch}, or none of it if a change is invalid. */
+    /**
+     * Applies all of {@code batch}, or none of it if a change is invalid. The entities that do not fit in memory until that
+     * is known are computed a second time.
+     */
     private byte[] applyBatch(
-            Transaction transaction,
+            Transaction entryTransaction,
             long index,
             long commitMillis,
             ChangeBatch batch,
             List<RowTransition> changedEntities) {
+        Transaction transaction = entryTransaction.beginNested();
+        Map<Long, GroupLayout> batchLayouts = new HashMap<>();
+        ChangeRule rule = new ChangeRule(
+                layoutId ->
+                        storedLayouts.containsKey(layoutId) ? storedLayouts.get(layoutId) : batchLayouts.get(layoutId),
+                ruleVersion);
         List<RowTransition> batchEntities = new ArrayList<>();
-        List<ChangeOutcome> outcomes = new ArrayList<>();
+        List<List<IndexedChange>> deferredEntities = new ArrayList<>();
+        ChangeOutcome[] outcomes = new ChangeOutcome[batch.changes().size()];
+        // This remains the outcome of an import's parts before the last.
+        Arrays.fill(outcomes, ChangeOutcome.APPLIED_TO_ABSENT);
         try {
-            Map<Long, GroupLayout> batchLayouts = parseLayouts(batch.layouts());
-            ChangeRule rule = new ChangeRule(layoutId ->
-                    storedLayouts.containsKey(layoutId) ? storedLayouts.get(layoutId) : batchLayouts.get(layoutId));
-            for (EntityChange change : batch.changes()) {
-                outcomes.add(applyChange(transaction, rule, change, commitMillis, batchEntities));
+            batchLayouts.putAll(parseLayouts(batch.layouts()));
+            for (List<IndexedChange> changes : groupByEntity(transaction, batch)) {
+                byte[] key = changes.getFirst().getKey();
+                StoredEntity entity = StoredEntity.decode(transaction.readValue(key));
+                for (IndexedChange change : changes) {
+                    ChangeRule.Result result =
+                            applyChange(transaction, rule, entity, change.change, commitMillis, batchEntities);
+                    outcomes[change.index] = result.outcome();
+                    entity = result.entity();
+                }
+                if (transaction.getByteCount() < MAX_BUFFERED_BYTES) {
+                    transaction.writeValue(key, entity.encode());
+                } else {
+                    deferredEntities.add(changes);
+                }
             }
             batchLayouts.forEach((layoutId, layout) -> {
                 if (storedLayouts.putIfAbsent(layoutId, layout) == null) {
@@ -121,41 +164,89 @@ final class EntryApplier {
                     "a batch of changes is malformed: " + e.getClass().getSimpleName());
         }
         transaction.commit();
+        flushIfFull(entryTransaction);
+        for (List<IndexedChange> changes : deferredEntities) {
+            byte[] key = changes.getFirst().getKey();
+            StoredEntity entity = StoredEntity.decode(entryTransaction.readValue(key));
+            for (IndexedChange change : changes) {
+                entity = rule.applyChange(entity, change.change, commitMillis).entity();
+            }
+            entryTransaction.writeValue(key, entity.encode());
+            flushIfFull(entryTransaction);
+        }
         changedEntities.addAll(batchEntities);
-        return BatchResults.encodeCommit(index, outcomes);
+        return BatchResults.encodeCommit(index, List.of(outcomes));
+    }
+
+    /** A change and its index in its batch. */
+    private record IndexedChange(int index, EntityChange change) {
+        byte[] getKey() {
+            return Keys.ofEntity(change.scope(), change.id());
+        }
+    }
+
+    /** Returns each entity's changes in order. The parts of an import are stored, and the last becomes the import. */
+    private static Collection<List<IndexedChange>> groupByEntity(Transaction transaction, ChangeBatch batch) {
+        Map<EntityKey, List<IndexedChange>> changesByKey = new LinkedHashMap<>();
+        for (int index = 0; index < batch.changes().size(); index++) {
+            EntityChange change = batch.changes().get(index);
+            EntityChange whole = change.kind() == EntityChange.Kind.IMPORT_PART
+                    ? ImportParts.addPart(transaction, Keys.ofWriter(batch.writerId()), change)
+                    : change;
+            if (whole != null) {
+                changesByKey
+                        .computeIfAbsent(new EntityKey(whole.scope(), whole.id()), _ -> new ArrayList<>(1))
+                        .add(new IndexedChange(index, whole));
+            }
+        }
+        return changesByKey.values();
     }
 
     private List<RowTransition> applyExpiries(Transaction transaction, LogEntry entry) {
         List<RowTransition> changedEntities = new ArrayList<>();
+        ChangeRule rule = new ChangeRule(storedLayouts::get, ruleVersion);
+        long commitMillis = entry.commitTimeMillis();
         int maxCount = entry.batches().isEmpty() ? MAX_EXPIRIES_PER_EMPTY_ENTRY : MAX_EXPIRIES_PER_ENTRY;
-        for (EntityChange expiry : expiryIndex.takeDueExpiries(transaction, entry.commitTimeMillis(), maxCount)) {
+        long maxBytes = ruleVersion == 1 ? Long.MAX_VALUE : MAX_EXPIRY_BYTES_PER_ENTRY;
+        for (EntityChange expiry : expiryIndex.takeDueExpiries(transaction, commitMillis, maxCount, maxBytes)) {
+            byte[] key = Keys.ofEntity(expiry.scope(), expiry.id());
             try {
-                var _ = applyChange(transaction, clock.rule(), expiry, entry.commitTimeMillis(), changedEntities);
+                StoredEntity previous = StoredEntity.decode(transaction.readValue(key));
+                transaction.writeValue(
+                        key,
+                        applyChange(transaction, rule, previous, expiry, commitMillis, changedEntities)
+                                .entity()
+                                .encode());
             } catch (TrimfanException e) {
                 // A malformed row stays, and its readers report it.
                 throwIfDiskFailure(e);
             }
+            flushIfFull(transaction);
         }
         return changedEntities;
     }
 
-    /** Adds the entity to {@code changedEntities} if its row changes. */
-    private ChangeOutcome applyChange(
+    private static void flushIfFull(Transaction transaction) {
+        if (transaction.getByteCount() >= MAX_BUFFERED_BYTES) {
+            transaction.flushEntities();
+        }
+    }
+
+    /** Updates the expiry index, and {@code changedEntities} if the row changes. The caller stores the entity. */
+    private ChangeRule.Result applyChange(
             Transaction transaction,
             ChangeRule rule,
+            StoredEntity previous,
             EntityChange change,
             long commitMillis,
             List<RowTransition> changedEntities) {
-        byte[] key = Keys.ofEntity(change.scope(), change.id());
-        StoredEntity previous = StoredEntity.decode(transaction.readValue(key));
         ChangeRule.Result result = rule.applyChange(previous, change, commitMillis);
         StoredEntity entity = result.entity();
-        transaction.writeValue(key, entity.encode());
         expiryIndex.recordChange(transaction, change, previous, entity);
         if (!Arrays.equals(previous.row(), entity.row())) {
             changedEntities.add(rule.describeTransition(new EntityKey(change.scope(), change.id()), previous, entity));
         }
-        return result.outcome();
+        return result;
     }
 
     /** The other replicas apply the change, so one whose disk has failed must stop. */

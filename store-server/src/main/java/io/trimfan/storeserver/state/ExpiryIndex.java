@@ -35,8 +35,12 @@ final class ExpiryIndex {
         }
     }
 
-    /** Removes and returns the first expiries that are due. Call it before {@code transaction} changes any entity. */
-    List<EntityChange> takeDueExpiries(Transaction transaction, long timeMillis, int maxCount) {
+    /**
+     * Removes and returns the first expiries that are due, until their entities have {@code maxBytes}. Call it before {@code
+     * transaction} changes any entity.
+     */
+    List<EntityChange> takeDueExpiries(Transaction transaction, long timeMillis, int maxCount, long maxBytes) {
+        long byteCount = 0;
         List<EntityChange> expiries = new ArrayList<>();
         if (earliestMillis > timeMillis) {
             return expiries;
@@ -46,10 +50,13 @@ final class ExpiryIndex {
             for (var entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
                 ByteBuffer key = ByteBuffer.wrap(entry.key()).position(Keys.EXPIRY_PREFIX.length);
                 earliestMillis = key.getLong();
-                if (earliestMillis > timeMillis || expiries.size() == maxCount) {
+                if (earliestMillis > timeMillis || expiries.size() == maxCount || byteCount >= maxBytes) {
                     return expiries;
                 }
-                expiries.add(EntityChange.ofExpiry(Keys.decodeScope(key.get()), key.getLong()));
+                EntityChange expiry = EntityChange.ofExpiry(Keys.decodeScope(key.get()), key.getLong());
+                byte[] entity = transaction.readValue(Keys.ofEntity(expiry.scope(), expiry.id()));
+                byteCount += entity == null ? 0 : entity.length;
+                expiries.add(expiry);
                 transaction.deleteKey(entry.key());
             }
         }

@@ -15,6 +15,9 @@ final class Keys {
     /** The key of the {@link LogClock}'s time. */
     static final byte[] CLOCK = {'t'};
 
+    /** The key of the highest rule version of the applied entries, as one byte. It is absent for version 1. */
+    static final byte[] RULE_VERSION = {'v'};
+
     static final byte[] ENTITY_PREFIX = {'e'};
     static final byte[] HISTORY_PREFIX = {'h'};
     static final byte[] LAYOUT_PREFIX = {'l'};
@@ -22,6 +25,7 @@ final class Keys {
 
     static final byte[] EXPIRY_PREFIX = {'x'};
 
+    private static final byte[] IMPORT_PART_PREFIX = {'p'};
     private static final byte[] RESULT_PREFIX = {'r'};
     private static final List<Scope> SCOPES = List.of(Scope.USER, Scope.CANDIDATE);
 
@@ -69,10 +73,18 @@ final class Keys {
     }
 
     static byte[] ofResult(byte[] writerKey, long sequence) {
+        return ofWriterValue(RESULT_PREFIX, writerKey, sequence);
+    }
+
+    static byte[] ofImportPart(byte[] writerKey, int index) {
+        return ofWriterValue(IMPORT_PART_PREFIX, writerKey, index);
+    }
+
+    private static byte[] ofWriterValue(byte[] prefix, byte[] writerKey, long index) {
         return ByteBuffer.allocate(9 + writerKey.length)
-                .put(RESULT_PREFIX)
+                .put(prefix)
                 .put(writerKey)
-                .putLong(sequence)
+                .putLong(index)
                 .array();
     }
 

@@ -6,7 +6,7 @@ import java.time.Duration;
 /**
  * What a read needs to leave out the groups that have expired, but that the log has yet to remove.
  *
- * @param timeMillis the commit time of the last applied entry, so replicas at the same index agree
+ * @param timeMillis the commit time of the last applied entry
  * @param rule knows the layouts of all stored rows
  */
 public record LogClock(long timeMillis, ChangeRule rule) {

@@ -3,20 +3,20 @@ package io.trimfan.storeserver.state;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.ChangeRule;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The content of a Raft log entry: uint8 version, int64 time, and the batches as {@link ByteStrings}.
+ * The content of a Raft log entry: uint8 rule version, int64 time, and the batches as {@link ByteStrings}.
  *
- * @param commitTimeMillis the leader's clock at the append. It is the only clock that the state machine reads.
+ * @param ruleVersion the {@link ChangeRule#VERSION} of this entry, unless an earlier entry has a higher one
+ * @param commitTimeMillis the shard's time at the append. It is the only clock that the state machine reads.
  */
-public record LogEntry(long commitTimeMillis, List<ChangeBatch> batches) {
-    private static final byte VERSION = 1;
-
-    public static byte[] encode(long commitTimeMillis, byte[] joinedBatches) {
+public record LogEntry(int ruleVersion, long commitTimeMillis, List<ChangeBatch> batches) {
+    public static byte[] encode(int ruleVersion, long commitTimeMillis, byte[] joinedBatches) {
         return ByteBuffer.allocate(1 + Long.BYTES + joinedBatches.length)
-                .put(VERSION)
+                .put((byte) ruleVersion)
                 .putLong(commitTimeMillis)
                 .put(joinedBatches)
                 .array();
@@ -24,11 +24,12 @@ public record LogEntry(long commitTimeMillis, List<ChangeBatch> batches) {
 
     static LogEntry decode(ByteBuffer buffer) {
         byte version = buffer.get();
-        if (version != VERSION) {
+        if (version < 1 || version > ChangeRule.VERSION) {
             throw new TrimfanException(
-                    Code.DATA_LOSS, "a log entry has format version %d, expected %d", version, VERSION);
+                    Code.DATA_LOSS, "a log entry has format version %d, expected 1 to %d", version, ChangeRule.VERSION);
         }
         return new LogEntry(
+                version,
                 buffer.getLong(),
                 ByteStrings.split(buffer).stream().map(ChangeBatch::decode).toList());
     }

@@ -25,7 +25,12 @@ public final class ShardReader implements AutoCloseable {
         this.clock = clock;
     }
 
-    public Rows readRows(Scope[] scopes, long[] ids, Proof proof) {
+    /**
+     * Omits the groups that have expired by {@code proofMillis}, the shard's time at {@code proof}, or by the last entry's
+     * time. After an outage, the first proofs precede the first new entry.
+     */
+    public Rows readRows(Scope[] scopes, long[] ids, Proof proof, long proofMillis) {
+        long timeMillis = Math.max(proofMillis, clock.timeMillis());
         byte[] @Nullable [] rows = new byte[ids.length][];
         long[] ttlMillis = {};
         byte[] @Nullable [] values = database.readEntities(
@@ -34,15 +39,14 @@ public final class ShardReader implements AutoCloseable {
                         .toList(),
                 Bytes.MAX_BUFFER_SIZE);
         for (int index = 0; index < ids.length; index++) {
-            LiveRow live = clock.rule().readRow(StoredEntity.decode(values[index]), clock.timeMillis());
+            LiveRow live = clock.rule().readRow(StoredEntity.decode(values[index]), timeMillis);
             rows[index] = live.row();
             if (live.ttlMillis() != StoredEntity.NEVER) {
                 if (ttlMillis.length == 0) {
                     ttlMillis = new long[ids.length];
                     Arrays.fill(ttlMillis, StoredEntity.NEVER);
                 }
-                // The clock may be a whole tick older than the proof.
-                ttlMillis[index] = live.ttlMillis() - LogClock.TICK_INTERVAL.toMillis();
+                ttlMillis[index] = live.ttlMillis();
             }
         }
         return new Rows(proof, rows, ttlMillis);

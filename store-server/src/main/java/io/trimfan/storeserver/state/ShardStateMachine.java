@@ -125,6 +125,11 @@ public final class ShardStateMachine extends BaseStateMachine {
         return requireNonNull(applier).openReader();
     }
 
+    /** Returns the highest rule version of the applied entries. */
+    public int getRuleVersion() {
+        return requireNonNull(applier).getRuleVersion();
+    }
+
     private Database getDatabase() {
         Database current = database;
         if (current == null) {

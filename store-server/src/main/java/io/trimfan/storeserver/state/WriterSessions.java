@@ -72,6 +72,7 @@ final class WriterSessions {
             Session session = Session.decode(writer.value());
             if (timeMillis - session.lastUseMillis > RETENTION.toMillis()) {
                 deleteResults(transaction, writer.key(), session.firstSequence, session.nextSequence);
+                ImportParts.deleteParts(transaction, writer.key());
                 transaction.deleteKey(writer.key());
             }
         }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
@@ -153,7 +154,7 @@ final class EntryApplierTest {
 
         applyTick(8000);
         assertThat(Arrays.asList(readRows(ids).rows())).doesNotContainNull();
-        assertThat(readRows(ids.length - 1, ids.length).ttlMillis()).containsExactly(500, StoredEntity.NEVER);
+        assertThat(readRows(ids.length - 1, ids.length).ttlMillis()).containsExactly(1000, StoredEntity.NEVER);
 
         applyTick(9000);
         assertThat(Arrays.asList(readRows(ids).rows())).containsOnlyNulls();
@@ -184,19 +185,20 @@ final class EntryApplierTest {
         Scope[] scopes = new Scope[ids.length];
         Arrays.fill(scopes, Scope.CANDIDATE);
         try (ShardReader reader = applier.openReader()) {
-            return reader.readRows(scopes, ids, new Proof(lastIndex, 0));
+            return reader.readRows(scopes, ids, new Proof(lastIndex, 0), 0);
         }
     }
 
     private void applyTick(long timeMillis) {
-        assertThat(applier.applyEntry(TermIndex.valueOf(1, ++lastIndex), new LogEntry(timeMillis, List.of())))
+        assertThat(applier.applyEntry(
+                        TermIndex.valueOf(1, ++lastIndex), new LogEntry(ChangeRule.VERSION, timeMillis, List.of())))
                 .isEmpty();
     }
 
     @CanIgnoreReturnValue
     private Commit applyBatch(ChangeBatch batch) {
-        LogEntry entry =
-                LogEntry.decode(ByteBuffer.wrap(LogEntry.encode(0, ByteStrings.join(List.of(batch.encode())))));
+        LogEntry entry = LogEntry.decode(
+                ByteBuffer.wrap(LogEntry.encode(ChangeRule.VERSION, 0, ByteStrings.join(List.of(batch.encode())))));
         return BatchResults.decode(ByteBuffer.wrap(
                 applier.applyEntry(TermIndex.valueOf(1, ++lastIndex), entry).getFirst()));
     }

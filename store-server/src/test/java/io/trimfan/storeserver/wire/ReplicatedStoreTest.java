@@ -10,6 +10,7 @@ import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.row.Row;
 import io.trimfan.store.EntityWrite;
+import io.trimfan.store.FeatureStore;
 import io.trimfan.store.FeatureStoreContract;
 import io.trimfan.store.RecordingListener;
 import io.trimfan.store.RowRead;
@@ -86,15 +87,16 @@ class ReplicatedStoreTest extends FeatureStoreContract {
         long[] revisions = awaitResult(
                 store.writeRows(CANDIDATE, createWrites(0, ids.length, createGroup("tags", new long[200]))));
 
-        try (StoreScan scan = store.openScan()) {
+        try (StoreScan scan = store.openScan();
+                FeatureStore target = FeatureStore.open("sqlite:" + directory.resolve("target"))) {
             assertThat(awaitResult(store.deleteEntities(CANDIDATE, ids))).isEqualTo(ids.length);
-            importEntities(scan, store);
-        }
+            importEntities(scan, target);
 
-        assertThat(Arrays.stream(awaitResult(store.fetchRows(CANDIDATE, ids)))
-                        .mapToLong(Row::getRevision)
-                        .toArray())
-                .isEqualTo(revisions);
+            assertThat(Arrays.stream(awaitResult(target.fetchRows(CANDIDATE, ids)))
+                            .mapToLong(Row::getRevision)
+                            .toArray())
+                    .isEqualTo(revisions);
+        }
     }
 
     @Test

@@ -98,8 +98,10 @@ public final class WriteQueue implements ChangeWriter {
             commit = committer.apply(
                     group.stream().flatMap(batch -> batch.changes().stream()).toList());
         } catch (Throwable failure) {
-            // The batches still queued would each wait for the same timeout.
-            group.addAll(removeAllBatches());
+            if (StoreFutures.translateFailure(failure).getCode() == Code.UNAVAILABLE) {
+                // The batches still queued would each wait for the same timeout.
+                group.addAll(removeAllBatches());
+            }
             group.forEach(batch -> batch.result().completeExceptionally(failure));
             return;
         }

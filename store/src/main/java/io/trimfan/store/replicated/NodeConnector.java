@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens authenticated connections to store nodes, all on one event loop, which it owns. Thread-safe. */
 final class NodeConnector implements AutoCloseable {
+    private static final int FALLBACK_PROTOCOL_VERSION = 2;
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
     private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(16 << 20, 32 << 20);
 
@@ -69,9 +70,21 @@ final class NodeConnector implements AutoCloseable {
 
     /** Completes on any thread, after the handshake. */
     CompletableFuture<NodeConnection> connect(HostAndPort address) {
+        // A node refuses a later protocol version than its own with this code, and closes the connection.
+        return connect(address, hello)
+                .exceptionallyCompose(
+                        failure -> StoreFutures.translateFailure(failure).getCode() == Code.FAILED_PRECONDITION
+                                ? connect(
+                                        address,
+                                        new Request.Hello(
+                                                FALLBACK_PROTOCOL_VERSION, hello.nodeToken(), hello.writeToken()))
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<NodeConnection> connect(HostAndPort address, Request.Hello greeting) {
         // Name resolution blocks, so it stays off the event loop.
         return CompletableFuture.supplyAsync(() -> openChannel(address), Thread::startVirtualThread)
-                .thenCompose(connection -> submitOperation(() -> connection.startSession(hello)));
+                .thenCompose(connection -> submitOperation(() -> connection.startSession(greeting)));
     }
 
     private NodeConnection openChannel(HostAndPort address) {

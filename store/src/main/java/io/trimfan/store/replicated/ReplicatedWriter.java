@@ -3,10 +3,15 @@ package io.trimfan.store.replicated;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.ImportPart;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.EntityWrite;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
@@ -48,6 +53,7 @@ final class ReplicatedWriter implements ChangeWriter {
                 .boxed()
                 .collect(Collectors.groupingBy(
                         index -> changes.get(index).getKey().computeShard(queues.size())));
+        changes.forEach(change -> checkSize(change.change()));
         indexesByShard.keySet().forEach(shard -> writers.get(shard).checkAvailable());
         CompletableFuture<ChangeOutcome[]> outcomes = completedFuture(new ChangeOutcome[changes.size()]);
         for (int shard = 0; shard < queues.size(); shard++) {
@@ -69,13 +75,31 @@ final class ReplicatedWriter implements ChangeWriter {
         return outcomes.thenApply(all -> new Commit(List.of(all), completedFuture(true)));
     }
 
+    /** Another kind of store may hold a larger entity from an earlier release, but a node could not send it. */
+    private static void checkSize(EntityChange change) {
+        if (change.content().getByteCount() > StoredEntity.MAX_BYTES) {
+            throw new TrimfanException(
+                    Code.TOO_LARGE,
+                    "%s id=%d has %d bytes, above the replicated store's limit of %d",
+                    change.scope(),
+                    change.id(),
+                    change.content().getByteCount(),
+                    StoredEntity.MAX_BYTES);
+        }
+    }
+
     private Commit commitChanges(
             ShardClient shard, ShardWriter writer, Set<GroupLayout> storedLayouts, List<RowChange> changes) {
         List<GroupLayout> newLayouts = layouts.addLayouts(changes).stream()
                 .filter(layout -> !storedLayouts.contains(layout))
                 .toList();
-        List<ShardWriter.Batch> batches =
-                splitChanges(newLayouts, changes.stream().map(RowChange::change).toList());
+        List<EntityChange> parts = new ArrayList<>();
+        List<Integer> lastPartIndexes = new ArrayList<>();
+        for (RowChange change : changes) {
+            parts.addAll(splitIfLarge(change.change()));
+            lastPartIndexes.add(parts.size() - 1);
+        }
+        List<ShardWriter.Batch> batches = splitChanges(newLayouts, parts);
         List<Reply.Committed> replies = awaitResult(connector.submitOperation(() -> writer.commitBatches(batches)));
         storedLayouts.addAll(newLayouts);
         shard.getOwnWrites()
@@ -84,7 +108,14 @@ final class ReplicatedWriter implements ChangeWriter {
                         replies.stream().mapToLong(Reply.Committed::index).max().orElse(0));
         List<ChangeOutcome> outcomes =
                 replies.stream().flatMap(reply -> reply.outcomes().stream()).toList();
-        return new Commit(outcomes, completedFuture(true));
+        return new Commit(lastPartIndexes.stream().map(outcomes::get).toList(), completedFuture(true));
+    }
+
+    /** An entity can be larger than any one write, and so than a batch. */
+    private static List<EntityChange> splitIfLarge(EntityChange change) {
+        return change.kind() == EntityChange.Kind.IMPORT && change.content().getByteCount() > EntityWrite.MAX_BYTES
+                ? ImportPart.splitImport(change, BATCH_BYTES)
+                : List.of(change);
     }
 
     /** The first batch carries the layouts, since a shard applies the batches in order. */

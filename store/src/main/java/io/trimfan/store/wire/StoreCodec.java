@@ -155,6 +155,13 @@ public final class StoreCodec {
                 writeList(body, sample.keys(), StoreCodec::writeKey);
                 yield SAMPLE;
             }
+            case Reply.Committed commit
+            when protocolVersion < 3 && commit.outcomes().contains(ChangeOutcome.TOO_LARGE) ->
+                writeBody(
+                        body,
+                        new Reply.Failure(
+                                Code.TOO_LARGE, "a change would make a group or an entity exceed its size limit"),
+                        protocolVersion);
             case Reply.Committed commit -> {
                 writeBytes(body.writeLongLE(commit.index()), ChangeOutcome.encodeAll(commit.outcomes()));
                 yield COMMITTED;

@@ -86,7 +86,7 @@ final class EventCheck {
         return selected.size();
     }
 
-    /** The entity exists throughout, so one delivery of each event suffices. */
+    /** The entity exists throughout, and one event is delivered again. */
     private void deliverUpdates(long id, RandomGenerator random) {
         List<CounterEvent> events = createEvents(List.of(Kind.WRITE, Kind.UPDATE_LIKES, Kind.UPDATE_SHARES), random);
         List<CounterEvent> deliveries = new ArrayList<>(events.subList(1, STREAM_LENGTH));
@@ -101,13 +101,11 @@ final class EventCheck {
         expectScore(id, CounterEvent.computeScore(events), events.getFirst() + ", then " + deliveries);
     }
 
-    /** An update that arrives while its entity is absent is skipped, so the whole stream is delivered twice. */
+    /** Delivers each event once, so an update that arrives while its entity is absent must wait for its write. */
     private void deliverWithDeletions(long id, RandomGenerator random) {
         List<CounterEvent> events = createEvents(List.of(Kind.values()), random);
         List<CounterEvent> deliveries = new ArrayList<>(events);
-        deliveries.addAll(events);
-        Collections.shuffle(deliveries.subList(0, STREAM_LENGTH), random);
-        Collections.shuffle(deliveries.subList(STREAM_LENGTH, deliveries.size()), random);
+        Collections.shuffle(deliveries, random);
         deliveries.forEach(event -> deliverEvent(id, event));
         expectScore(id, CounterEvent.computeScore(events), deliveries.toString());
     }

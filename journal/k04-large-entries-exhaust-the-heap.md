@@ -1,0 +1,18 @@
+# K4: a small write to large rows ended every voter, at every start
+
+**Found.** An independent tester (a model) of the store found it. One request wrote an `int32` group to 2,200 users of 540 kB. Each voter exited with an
+`OutOfMemoryError`, and again whenever it replayed the entry. The expiry of such a group did the same without a request.
+
+**Cause.** An entry was limited by the size of its changes, but its transaction held every changed row until the end.
+
+**Fix.** A batch is applied entity by entity. Past 32 MiB, the results are discarded until the batch is known to be valid, and are then
+computed again and written in parts. No result changes, so old entries replay in bounded memory too. Reads may see such a part, which is
+committed. Checkpoints and scans wait for the whole entry. With [rule version 2](rule-versions.md), an entry also stops expiring entities at 32 MiB.
+
+**Rejected.** Writing parts at once would expose a batch that fails later, which version 1 must roll back. Spilling to a file needs as much
+disk again, and more if a batch changes one entity repeatedly. Limiting requests helps neither expiries nor a log that already has the entry.
+
+**Test.** `LargeEntryTest` applies a write, a failing batch and an expiry to 160 MiB of rows in a heap of 144 MiB.
+
+**Cost.** The rows of a batch past 32 MiB are computed twice, and an expiry reads its row twice. The time of an entry still grows with the rows
+that it rewrites, and the shard's other writes wait for it.

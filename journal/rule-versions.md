@@ -1,0 +1,32 @@
+# Rule versions
+
+A store node rebuilds its rows by replaying its log, and nodes of two releases share a log during an upgrade. So a fix to `ChangeRule` could
+change what an acknowledged write did, or make replicas diverge. Six fixes needed such a change at once.
+
+## The replicated store
+
+The first byte of a log entry, which was a format version of 1, now names the version of the rule. Version 1 keeps its results. Nodes report
+their latest version in their polls, and a leader writes version 2 once every member of its shard, listeners included, has reported it. The
+applier stores the highest version that it has seen and uses that from then on, so a new leader that cannot reach a member never goes back.
+A node of 729a25e9 that joins afterwards stops at the first such entry instead of diverging.
+
+| Option | Why not |
+| --- | --- |
+| The client names the version in its batch | It does not know the replicas, and old clients would keep the bugs. |
+| An operator's command starts the version | A forgotten step would leave the bugs in place. |
+| A separate entry starts it | It needs the same poll, and a new kind of entry. |
+
+Until the last member is upgraded, the shard still has the bugs of version 1, and a voter that is down delays the start. Upgraded nodes refuse
+imports meanwhile, since version 1 lets an import overwrite. `Kind.getMinRuleVersion` says which changes wait like this.
+
+## SQLite and Valkey
+
+Their clients apply the rule, and nobody knows all of them. A version 2 of the entity metadata was the first plan. But a root of 729a25e9
+treats unknown metadata as malformed: it would fail the entity's writes, and score its expired groups. So the new state is stored in reserved
+records of version 1, which old roots keep, expire and delete as if they were groups. That costs Base64's third more for held values, and
+leaves backups in their format.
+
+## Tests
+
+`EarlierReleaseTest` opens a directory and log that 729a25e9 wrote, and compares every entity with that release's own scan.
+`ChangeRuleTest.ruleVersion1KeepsAndDeletesHeldUpdates` alternates the versions on one entity.
