@@ -41,6 +41,7 @@ final class ColumnProfile {
     private boolean hasFraction;
     private long scalarCount;
     private @Nullable String oversizedInteger;
+    private @Nullable Double nonFiniteValue;
     private @Nullable String firstString;
     private boolean hasOnlyDates = true;
     private @Nullable String problem;
@@ -74,6 +75,9 @@ final class ColumnProfile {
 
     void countArray(int length) {
         arrayLengths.accept(length);
+        if (length > Feature.MAX_LIST_LENGTH) {
+            reportProblem("it has an array of more than %d elements".formatted(Feature.MAX_LIST_LENGTH));
+        }
     }
 
     // A type can never change, so small values do not select int8 or float16.
@@ -84,6 +88,9 @@ final class ColumnProfile {
 
     // Any rounding can cross a tree's threshold, even if the value then prints the same, as 0.1 does.
     void observeDouble(double value) {
+        if (!Double.isFinite(value)) {
+            nonFiniteValue = value;
+        }
         boolean isFloat32 = (float) value == value && Math.abs(value) <= MAX_FLOAT32_MAGNITUDE;
         hasFraction |= value != Math.rint(value);
         observeType(isFloat32 ? ValueType.FLOAT32 : ValueType.FLOAT64);
@@ -108,6 +115,9 @@ final class ColumnProfile {
     void observeString(String text) {
         firstString = requireNonNullElse(firstString, text);
         hasOnlyDates &= DATE_PREFIX.matcher(text).lookingAt();
+        if (text.indexOf('\uFFFD') >= 0) {
+            reportProblem("it has a string with U+FFFD or undecodable bytes; save the file as UTF-8");
+        }
         if (text.getBytes(UTF_8).length > Feature.MAX_STRING_SIZE) {
             reportProblem("it has a string of more than %d UTF-8 bytes".formatted(Feature.MAX_STRING_SIZE));
         }
@@ -176,6 +186,9 @@ final class ColumnProfile {
                 throw invalidArgument("it has dates, such as '%.100s'", firstString);
             }
             return ValueType.STRING;
+        }
+        if (nonFiniteValue != null) {
+            throw invalidArgument("it has the value %s, which no feature can hold", nonFiniteValue);
         }
         if (oversizedInteger != null) {
             throw invalidArgument("integer %.100s exceeds int64, and float64 would round it", oversizedInteger);

@@ -1,24 +1,20 @@
 package io.trimfan.ingest;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.common.io.Closer;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.ingest.DigestBuckets.RowDigest;
+import io.trimfan.ingest.DigestBuckets.RowKey;
 import io.trimfan.ingest.file.InputFile;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.EntityUpdate;
 import io.trimfan.store.EntityWrite;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
-import java.io.DataOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,24 +24,19 @@ import java.util.stream.IntStream;
 /**
  * Finds an entity whose stored values would depend on the order of two files that have none.
  *
- * <p>A digest of each row goes to one of several temporary files, selected by ID. Only one of them is in memory at a time.
+ * <p>A digest of each row goes to one of several temporary files, selected by ID. Only one of them is in memory at a time,
+ * and one that is too large is split again.
  */
 final class ConflictCheck implements Closeable {
-    private static final int BUCKET_COUNT = 128;
+    private static final int MAX_DIGEST_COUNT = 1 << 15;
 
     private static final int ALL_FEATURES = -1;
 
-    /** What two rows must both change to conflict: an entity, or in an update one of its features. */
-    private record Key(long id, int featureNumber) {}
-
-    private record RowDigest(int fileIndex, long eventTimeMillis, long valueHash) {}
-
     private final List<InputFile> files;
     private final Map<String, Integer> numberByFeatureName = new HashMap<>();
-    private final Path directory = Files.createTempDirectory("trimfan-load");
-    private final Map<Integer, DataOutputStream> outputByBucket = new HashMap<>();
+    private final DigestBuckets buckets = new DigestBuckets(0);
 
-    ConflictCheck(List<InputFile> files) throws IOException {
+    ConflictCheck(List<InputFile> files) {
         this.files = files;
     }
 
@@ -55,6 +46,12 @@ final class ConflictCheck implements Closeable {
                 .anyMatch(index -> !files.get(index - 1).isOrderedBefore(files.get(index)));
     }
 
+    /** Whether two files below one argument could conflict. */
+    static boolean isRequiredWithinDirectory(List<InputFile> files) {
+        return files.stream().collect(groupingBy(InputFile::argumentIndex)).values().stream()
+                .anyMatch(ConflictCheck::isRequired);
+    }
+
     /** Must be called in reading order. */
     void addRows(int fileIndex, List<EntityEvent> rows) throws IOException {
         for (EntityEvent row : rows) {
@@ -62,7 +59,7 @@ final class ConflictCheck implements Closeable {
                 Hasher hasher = Hashing.murmur3_128().newHasher();
                 write.groups().forEach(group -> hasher.putBytes(group.bytes()));
                 addDigest(
-                        new Key(row.id(), ALL_FEATURES),
+                        new RowKey(row.id(), ALL_FEATURES),
                         new RowDigest(
                                 fileIndex, row.eventTimeMillis(), hasher.hash().asLong()));
             } else if (row instanceof EntityUpdate update) {
@@ -71,7 +68,7 @@ final class ConflictCheck implements Closeable {
                         int featureNumber =
                                 numberByFeatureName.computeIfAbsent(entry.getKey(), _ -> numberByFeatureName.size());
                         addDigest(
-                                new Key(row.id(), featureNumber),
+                                new RowKey(row.id(), featureNumber),
                                 new RowDigest(fileIndex, row.eventTimeMillis(), hashValue(entry.getValue())));
                     }
                 }
@@ -85,62 +82,62 @@ final class ConflictCheck implements Closeable {
         return hasher.hash().asLong();
     }
 
-    private void addDigest(Key key, RowDigest digest) throws IOException {
-        DataOutputStream output = getOutput(key.id());
-        output.writeLong(key.id());
-        output.writeInt(key.featureNumber());
-        output.writeInt(digest.fileIndex());
-        output.writeLong(digest.eventTimeMillis());
-        output.writeLong(digest.valueHash());
-    }
-
-    private DataOutputStream getOutput(long id) throws IOException {
-        int bucket = Math.floorMod(Hashing.murmur3_32_fixed().hashLong(id).asInt(), BUCKET_COUNT);
-        DataOutputStream output = outputByBucket.get(bucket);
-        if (output == null) {
-            output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(getBucketFile(bucket))));
-            outputByBucket.put(bucket, output);
-        }
-        return output;
-    }
-
-    private Path getBucketFile(int bucket) {
-        return directory.resolve(Integer.toString(bucket));
+    private void addDigest(RowKey key, RowDigest digest) throws IOException {
+        buckets.addDigest(key, digest);
     }
 
     /** Throws if the rows that were added conflict. */
     void checkRows() throws IOException {
-        for (Map.Entry<Integer, DataOutputStream> bucket : outputByBucket.entrySet()) {
-            bucket.getValue().flush();
-            readDigests(getBucketFile(bucket.getKey())).forEach(this::checkEntity);
-        }
+        checkBuckets(buckets);
     }
 
-    /** Returns the digests that have each key's latest event time, and of those the last in each file. */
-    private static Map<Key, List<RowDigest>> readDigests(Path bucketFile) throws IOException {
-        Map<Key, List<RowDigest>> digestsByKey = new HashMap<>();
-        ByteBuffer input = ByteBuffer.wrap(Files.readAllBytes(bucketFile));
-        while (input.hasRemaining()) {
-            List<RowDigest> digests =
-                    digestsByKey.computeIfAbsent(new Key(input.getLong(), input.getInt()), _ -> new ArrayList<>(1));
-            RowDigest digest = new RowDigest(input.getInt(), input.getLong(), input.getLong());
-            if (!digests.isEmpty()) {
-                RowDigest last = digests.getLast();
-                if (digest.eventTimeMillis() < last.eventTimeMillis()) {
-                    continue;
-                }
-                if (digest.eventTimeMillis() > last.eventTimeMillis()) {
-                    digests.clear();
-                } else if (digest.fileIndex() == last.fileIndex()) {
-                    digests.removeLast();
+    private void checkBuckets(DigestBuckets parent) throws IOException {
+        for (DigestBuckets.Bucket bucket : parent.listBuckets()) {
+            if (!checkInMemory(bucket)) {
+                try (DigestBuckets children = parent.createChildren()) {
+                    children.addDigests(bucket);
+                    checkBuckets(children);
                 }
             }
-            digests.add(digest);
         }
-        return digestsByKey;
     }
 
-    private void checkEntity(Key key, List<RowDigest> digests) {
+    /** Returns false if the bucket's keys need more than {@code MAX_DIGEST_COUNT} digests. */
+    private boolean checkInMemory(DigestBuckets.Bucket bucket) throws IOException {
+        Map<RowKey, List<RowDigest>> digestsByKey = new HashMap<>();
+        int digestCount = 0;
+        DataInputStream input = bucket.openInput();
+        for (long index = 0; index < bucket.getDigestCount(); index++) {
+            List<RowDigest> digests = digestsByKey.computeIfAbsent(RowKey.readFrom(input), _ -> new ArrayList<>(1));
+            digestCount -= digests.size();
+            mergeDigest(digests, RowDigest.readFrom(input));
+            digestCount += digests.size();
+            // One key cannot be split, and has at most one digest per file.
+            if (digestCount > MAX_DIGEST_COUNT && digestsByKey.size() > 1) {
+                return false;
+            }
+        }
+        digestsByKey.forEach(this::checkEntity);
+        return true;
+    }
+
+    /** Keeps the digests that have the latest event time, and of those the last in each file. */
+    private static void mergeDigest(List<RowDigest> digests, RowDigest digest) {
+        if (!digests.isEmpty()) {
+            RowDigest last = digests.getLast();
+            if (digest.eventTimeMillis() < last.eventTimeMillis()) {
+                return;
+            }
+            if (digest.eventTimeMillis() > last.eventTimeMillis()) {
+                digests.clear();
+            } else if (digest.fileIndex() == last.fileIndex()) {
+                digests.removeLast();
+            }
+        }
+        digests.add(digest);
+    }
+
+    private void checkEntity(RowKey key, List<RowDigest> digests) {
         RowDigest last = digests.getLast();
         InputFile lastFile = files.get(last.fileIndex());
         for (RowDigest digest : digests) {
@@ -148,7 +145,8 @@ final class ConflictCheck implements Closeable {
             if (digest.valueHash() != last.valueHash() && !file.isOrderedBefore(lastFile)) {
                 throw invalidArgument(
                         "id %d has different values in %s and %s, whose order does not show which is newer; load the"
-                                + " files one at a time, oldest first, or give the rows distinct times with --event-time-column",
+                                + " files one at a time, oldest first, give the rows distinct times with --event-time-column,"
+                                + " or pass --last-file-wins to store the second file's row",
                         key.id(), file.path(), lastFile.path());
             }
         }
@@ -156,9 +154,6 @@ final class ConflictCheck implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (Closer closer = Closer.create()) {
-            closer.register(() -> MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE));
-            outputByBucket.values().forEach(closer::register);
-        }
+        buckets.close();
     }
 }

@@ -73,8 +73,8 @@ public final class FeatureLoader {
         Set<String> errors = new LinkedHashSet<>();
         RowPipeline pipeline = new RowPipeline(options, schema, listener, (_, rows) -> writeRows(rows));
         try {
-            if (ConflictCheck.isRequired(files)) {
-                checkNoConflict(files);
+            if (!options.lastFileWins() && ConflictCheck.isRequired(files)) {
+                checkNoConflict(files, errors);
             }
             pipeline.readFiles(Lists.transform(files, InputFile::path));
         } catch (TrimfanException e) {
@@ -115,11 +115,36 @@ public final class FeatureLoader {
                 .sum();
     }
 
-    /** Reads the files once without writing, so that a conflict leaves the store unchanged. */
-    private void checkNoConflict(List<InputFile> files) throws IOException {
-        try (ConflictCheck check = new ConflictCheck(files)) {
-            new RowPipeline(options, schema, LoadListener.NONE, check::addRows)
-                    .readFiles(Lists.transform(files, InputFile::path));
+    /**
+     * Reads the files once without writing, so that a conflict leaves the store unchanged. Adds to {@code errors} an invalid
+     * row at which the load will stop.
+     */
+    private void checkNoConflict(List<InputFile> files, Set<String> errors) throws IOException {
+        for (InputFile file : files) {
+            if (InputFile.isPipe(file.path())
+                    && files.stream()
+                                    .filter(other -> other.argumentIndex() == file.argumentIndex())
+                                    .count()
+                            > 1) {
+                throw TrimfanException.invalidArgument(
+                        "%s is a pipe in a directory, and cannot be read twice to check files that have no order; pass it"
+                                + " as an argument of its own, or pass --last-file-wins",
+                        file.path());
+            }
+        }
+        // Each remaining pipe is ordered relative to every other input, so it conflicts with none.
+        List<InputFile> regularFiles =
+                files.stream().filter(file -> !InputFile.isPipe(file.path())).toList();
+        try (ConflictCheck check = new ConflictCheck(regularFiles)) {
+            try {
+                new RowPipeline(options, schema, LoadListener.NONE, check::addRows)
+                        .readFiles(Lists.transform(regularFiles, InputFile::path));
+            } catch (TrimfanException e) {
+                if (ConflictCheck.isRequiredWithinDirectory(files)) {
+                    throw e;
+                }
+                errors.add(String.valueOf(e.getMessage()));
+            }
             check.checkRows();
         }
     }

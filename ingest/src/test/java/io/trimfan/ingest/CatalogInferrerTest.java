@@ -145,6 +145,16 @@ class CatalogInferrerTest {
     }
 
     @Test
+    void omitsColumnsWithNonFiniteValues() throws Exception {
+        Draft draft = inferAndLoad(load.writeParquet(
+                "SELECT 1 AS id, 2::TINYINT AS age, 'inf'::DOUBLE AS ratio, [1, 'nan'::FLOAT] AS embedding, '1e999' AS code",
+                "zstd"));
+
+        assertThat(draft.features()).containsExactly(AGE);
+        assertThat(draft.notes()).hasSize(3).allMatch(note -> note.contains("which no feature can hold"));
+    }
+
+    @Test
     void includesPartitionColumns() throws IOException {
         load.writeText("table/day=9/rows.jsonl", "{\"id\":1}");
 

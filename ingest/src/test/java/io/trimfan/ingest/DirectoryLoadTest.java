@@ -5,7 +5,14 @@ import static io.trimfan.ingest.TestLoad.CTR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.ingest.file.CsvQuotes;
+import io.trimfan.ingest.file.CsvStrings;
+import io.trimfan.ingest.file.DecimalMark;
+import io.trimfan.ingest.file.ReadOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,8 +21,10 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +46,13 @@ class DirectoryLoadTest {
         "offset=-10/a, offset=-9/a",
         "version=1.25/a, version=1.5/a",
         "time=9007199254740992/b, time=9007199254740993/a",
-        "date=__HIVE_DEFAULT_PARTITION__/a, date=2026-01-01/a",
+        "created=2026-12-31/part-1, created=2027-01-01/part-0",
+        "ts=2027-01-01 09%3A59%3A00/a, ts=2027-01-01 10%3A00%3A00/a",
+        "rows-20261231-235959, rows-20270101-000000",
+        "rows-20270101-095959, rows-20270101-100000",
+        "rows-1798761599, rows-1798761600",
+        "05.01.2027, 06.01.2027",
+        "day=1/part-1, day=2/part-0",
         "part-9, part-10",
         "part-009, part-10",
         "2026/9/a, 2026/10/a"
@@ -72,9 +87,94 @@ class DirectoryLoadTest {
 
     @ParameterizedTest
     @CsvSource({
+        "01-01-2027, 31-12-2026",
+        "posts_01.02.2027, posts_31.01.2027",
+        "01-01-27, 12-31-26",
+        "01012027, 31122026",
+        "010127, 311226",
+        "01/02/2027/a, 31/01/2027/a",
+        "date=01-02-2027/a, date=31-01-2027/a",
+        "day=1/month=2/a, day=31/month=1/a",
+        "visibility=0/a, visibility=1/a",
+        "date=__HIVE_DEFAULT_PARTITION__/a, date=2026-01-01/a",
+        "export-17344, export-48213",
+        "part-01, part-1"
+    })
+    void numbersThatShowNoAgeOrderNoFiles(String firstName, String secondName) throws IOException {
+        load.writeText("table/" + firstName, ROW);
+        load.writeText("table/" + secondName, "{\"id\":1,\"age\":2}");
+
+        assertThat(load.loadFile(table).error()).contains("id 1 has different values", firstName, secondName);
+        assertThat(load.fetchValues(1)).isNull();
+
+        load.lastFileWins = true;
+        assertThat(load.loadFile(table).error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"day-12.csv, day-1.csv", "a.csv, B.csv", "ab.csv, a-c.csv", "a_1.csv, a-2.csv", "base, delta"})
+    void filesInTheOrderOfAnyLocaleMustAgree(String firstName, String secondName) throws IOException {
+        List<Path> files = List.of(load.writeText(firstName, ROW), load.writeText(secondName, "{\"id\":1,\"age\":2}"));
+
+        assertThat(load.loadFiles(files, load.store).error()).contains("id 1 has different values", "--last-file-wins");
+        assertThat(load.fetchValues(1)).isNull();
+    }
+
+    @Test
+    void argumentsWithoutOrderAreWrittenUpToInvalidRow() throws IOException {
+        List<Path> files = List.of(load.writeText("east", ROW), load.writeText("west", "{\"id\":2}"));
+
+        LoadSummary summary = load.loadFiles(files, load.store);
+
+        assertThat(summary.error()).containsOnlyOnce("west, line 1");
+        assertThat(summary.writtenRowCount()).isEqualTo(1);
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void pipeIsReadOnceBesideFilesWithoutOrder() throws Exception {
+        load.writeText("table/east", ROW);
+        load.writeText("table/west", "{\"id\":2,\"age\":1}");
+        Path pipe = load.directory.resolve("updates");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        FutureTask<Path> writer = new FutureTask<>(() -> Files.writeString(pipe, "{\"id\":1,\"age\":9}"));
+        Thread.ofPlatform().daemon().start(writer);
+
+        assertThat(load.loadFiles(List.of(table, pipe), load.store).writtenRowCount())
+                .isEqualTo(3);
+
+        assertThat(writer.get()).isEqualTo(pipe);
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 9));
+    }
+
+    @Test
+    void nullPartitionOfStringFeatureIsAmbiguous() throws IOException {
+        Feature country =
+                Feature.of("country", Scope.CANDIDATE, ValueType.STRING).asNullable();
+        load.features = List.of(CTR, country);
+        load.writeText("table/ctr_7d=NULL/country=NA/rows", "id\n1");
+        load.writeText("table/ctr_7d=NULL/country=NULL/rows", "id\n2");
+
+        assertThat(load.loadFile(table).error()).contains("'NULL' of 'country' is ambiguous");
+
+        load.readOptions = new ReadOptions("id", DecimalMark.UNKNOWN, CsvStrings.NORMALIZED, CsvQuotes.UNKNOWN);
+        assertThat(load.loadFile(table).error()).isNull();
+        assertThat(load.fetchValues(1)).doesNotContainEntry("country", FeatureValue.NULL);
+        assertThat(load.fetchValues(2)).isEqualTo(Map.of("ctr_7d", FeatureValue.NULL, "country", FeatureValue.NULL));
+
+        load.readOptions = new ReadOptions("id", DecimalMark.UNKNOWN, CsvStrings.LITERAL, CsvQuotes.UNKNOWN);
+        assertThat(load.loadFile(table).error()).isNull();
+        assertThat(load.fetchValues(2)).doesNotContainEntry("country", FeatureValue.NULL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
         "6262be22a2ad4fe4b1d28bc26547fd62-0, da15bd0c33c74fe18f082767a0938c5c-0",
         "part-00000-0197a1c2-7b1e-7c3d-9f00-0123456789ab-c000, part-00000-f197a1c2-7b1e-7c3d-9f00-0123456789ab-c000",
         "part-10, part-9",
+        "february, january",
         "day=10/a, day=9/a"
     })
     void filesInTheOrderOfAWildcardMustAgree(String firstName, String secondName) throws IOException {
@@ -91,7 +191,7 @@ class DirectoryLoadTest {
 
     @ParameterizedTest
     @CsvSource({
-        "base, delta",
+        "snapshot, corrections",
         "part-1, part-2",
         "day=1/da15bd0c33c74fe18f082767a0938c5c-0, day=2/6262be22a2ad4fe4b1d28bc26547fd62-0"
     })

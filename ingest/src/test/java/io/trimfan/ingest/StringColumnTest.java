@@ -10,6 +10,7 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.ingest.CatalogInferrer.Draft;
+import io.trimfan.ingest.file.CsvQuotes;
 import io.trimfan.ingest.file.CsvStrings;
 import io.trimfan.ingest.file.DecimalMark;
 import io.trimfan.ingest.file.ReadOptions;
@@ -205,7 +206,7 @@ class StringColumnTest {
     }
 
     private void selectCsvStrings(CsvStrings mode) {
-        load.readOptions = new ReadOptions("id", DecimalMark.UNKNOWN, mode);
+        load.readOptions = new ReadOptions("id", DecimalMark.UNKNOWN, mode, CsvQuotes.UNKNOWN);
     }
 
     private String fetchTopic(long id) {

@@ -44,6 +44,7 @@ final class TestLoad implements LoadListener, AutoCloseable {
     EventOptions events = EventOptions.DEFAULT;
     LoadRate rate = LoadRate.UNLIMITED;
     boolean ignoreUnknownKeys;
+    boolean lastFileWins;
     long maxErrorCount;
 
     TestLoad() {
@@ -83,8 +84,8 @@ final class TestLoad implements LoadListener, AutoCloseable {
     }
 
     LoadSummary loadFiles(List<Path> files, FeatureStore target) throws IOException {
-        LoadOptions options =
-                new LoadOptions(CANDIDATE, groupNames, readOptions, ignoreUnknownKeys, maxErrorCount, events);
+        LoadOptions options = new LoadOptions(
+                CANDIDATE, groupNames, readOptions, ignoreUnknownKeys, maxErrorCount, events, lastFileWins);
         return FeatureLoader.loadFiles(files, Catalog.of(features).merge(addedGroups), options, target, rate, this);
     }
 

@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.primitives.Bytes;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.ingest.file.CsvQuotes;
+import io.trimfan.ingest.file.CsvStrings;
 import io.trimfan.ingest.file.DecimalMark;
 import io.trimfan.ingest.file.ReadOptions;
 import java.io.IOException;
@@ -28,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TextFormatsTest {
     private static final String HEADER = "id,ctr_7d,age,tags\n";
@@ -82,6 +86,74 @@ class TextFormatsTest {
                         .error())
                 .contains("corrupt");
         assertSampleRows(load.loadFile(Files.write(file, bytes)));
+    }
+
+    @Test
+    void readsZstandardThatStartsWithSkippableFrame() throws IOException {
+        byte[] skippableFrame = {0x50, 0x2A, 0x4D, 0x18, 1, 0, 0, 0, 7};
+        byte[] bytes = Bytes.concat(skippableFrame, Zstd.compress(CSV.getBytes(UTF_8)));
+
+        assertSampleRows(load.loadFile(Files.write(load.directory.resolve("rows.csv.zst"), bytes)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\t", ",", ";", "|"})
+    void quotesThatJoinRowsAreAmbiguous(String separator) throws IOException {
+        load.features = List.of(AGE);
+        load.maxErrorCount = 10;
+        String text = "id,caption,age\n1,a,1\n2,\"Not all,2\n3,b,3\n4,vinyl 12\",4\n".replace(",", separator);
+
+        assertThat(load.loadText(text).error()).contains("quotes on line 3 are ambiguous");
+        assertThat(load.fetchValues(1)).isNotNull();
+        assertThat(load.fetchValues(2)).isNull();
+
+        load.readOptions = new ReadOptions("id", DecimalMark.UNKNOWN, CsvStrings.UNKNOWN, CsvQuotes.STANDARD);
+        assertThat(load.loadText(text).writtenRowCount()).isEqualTo(2);
+        load.readOptions = new ReadOptions("id", DecimalMark.UNKNOWN, CsvStrings.UNKNOWN, CsvQuotes.LITERAL);
+        assertThat(load.loadText(text).writtenRowCount()).isEqualTo(4);
+        assertThat(load.fetchValues(2)).containsEntry("age", FeatureValue.ofLongs(AGE, 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,age,caption\n1,7,\"sun, sea\nand, of course, sand\"\n",
+                "caption,id,age\n\"sun\nsea\",1,7\n",
+                "id,age,embedding\n1,7,\"[1,\n2,3,\n4,5,6]\"\n"
+            })
+    void quotedFieldMayHaveSeveralLines(String text) throws IOException {
+        load.features = List.of(AGE);
+
+        assertThat(load.loadText(text).error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 7));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"Golden hour\" in Lisbon", "\"Golden\"!", "\"a\" and \"b\""})
+    void strayQuoteInvalidatesOnlyItsRow(String caption) throws IOException {
+        load.features = List.of(AGE);
+        String text = "id,age,caption\n1,1,a\n2,2," + caption + "\n3,3,b\n";
+
+        LoadSummary summary = load.loadText(text);
+        assertThat(summary.error()).contains("line 3", "not valid CSV");
+        assertThat(summary.writtenRowCount()).isEqualTo(1);
+
+        load.maxErrorCount = 1;
+        assertThat(load.loadText(text).error()).isNull();
+        assertThat(load.fetchValues(2)).isNull();
+        assertThat(load.fetchValues(3)).containsEntry("age", FeatureValue.ofLongs(AGE, 3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"3,3,b\n", "3,3,\"b\"\n4,4,c\n"})
+    void unclosedQuoteStopsLoadAfterEarlierRows(String laterRows) throws IOException {
+        load.features = List.of(AGE);
+        load.maxErrorCount = 10;
+
+        LoadSummary summary = load.loadText("id,age,caption\n1,1,a\n2,2,\"Not all\n" + laterRows);
+
+        assertThat(summary.error()).contains("line 3 is not valid CSV");
+        assertThat(summary.writtenRowCount()).isEqualTo(1);
     }
 
     @Test

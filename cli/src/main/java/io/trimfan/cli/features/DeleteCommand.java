@@ -15,6 +15,8 @@ import io.trimfan.ingest.FeatureLoader;
 import io.trimfan.ingest.LoadListener;
 import io.trimfan.ingest.LoadOptions;
 import io.trimfan.ingest.LoadSummary;
+import io.trimfan.ingest.file.CsvQuotes;
+import io.trimfan.ingest.file.CsvStrings;
 import io.trimfan.ingest.file.DecimalMark;
 import io.trimfan.ingest.file.ReadOptions;
 import io.trimfan.store.EntityDeletion;
@@ -59,6 +61,13 @@ final class DeleteCommand implements Callable<Integer> {
             paramLabel = "NAME",
             description = "The files' column of entity IDs. Default: ${DEFAULT-VALUE}.")
     private String idColumn = ReadOptions.DEFAULT.idColumn();
+
+    @Option(
+            names = "--csv-quotes",
+            paramLabel = "standard|literal",
+            description =
+                    "Whether quotes enclose a CSV field, or are text. Default: standard, unless they enclose rows.")
+    private CsvQuotes csvQuotes = CsvQuotes.UNKNOWN;
 
     @Mixin
     private EventTimeOptions eventTime;
@@ -107,10 +116,11 @@ final class DeleteCommand implements Callable<Integer> {
         LoadOptions options = new LoadOptions(
                 target.getScope(),
                 List.of(),
-                new ReadOptions(idColumn, DecimalMark.UNKNOWN),
+                new ReadOptions(idColumn, DecimalMark.UNKNOWN, CsvStrings.UNKNOWN, csvQuotes),
                 /* ignoreUnknownKeys= */ true,
                 0,
-                events);
+                events,
+                /* lastFileWins= */ true);
         LoadSummary summary = FeatureLoader.loadFiles(files, Catalog.EMPTY, options, store, LoadListener.NONE);
         Result result = Result.of(summary.outcomeCounts());
         if (summary.error() != null) {

@@ -1,6 +1,7 @@
 package io.trimfan.cli.features;
 
 import io.trimfan.core.TrimfanException;
+import io.trimfan.ingest.file.CsvQuotes;
 import io.trimfan.ingest.file.CsvStrings;
 import io.trimfan.ingest.file.DecimalMark;
 import io.trimfan.ingest.file.ReadOptions;
@@ -33,8 +34,15 @@ final class FileOptions {
             names = "--csv-strings",
             paramLabel = "literal|normalized",
             description =
-                    "Store a CSV string such as ' art' or NA as written, or trim it and read NA as null. Default: refuse it.")
+                    "Store a CSV or partition string such as ' art' or NA as written, or trim it and read NA as null. Default: refuse it.")
     private CsvStrings csvStrings = CsvStrings.UNKNOWN;
+
+    @Option(
+            names = "--csv-quotes",
+            paramLabel = "standard|literal",
+            description =
+                    "Whether quotes enclose a CSV field, or are text. Default: standard, unless they enclose rows.")
+    private CsvQuotes csvQuotes = CsvQuotes.UNKNOWN;
 
     List<Path> getPaths() {
         return paths;
@@ -45,8 +53,8 @@ final class FileOptions {
             throw TrimfanException.invalidArgument("--decimal-comma and --decimal-point exclude each other");
         }
         if (decimalComma) {
-            return new ReadOptions(idColumn, DecimalMark.COMMA, csvStrings);
+            return new ReadOptions(idColumn, DecimalMark.COMMA, csvStrings, csvQuotes);
         }
-        return new ReadOptions(idColumn, decimalPoint ? DecimalMark.POINT : DecimalMark.UNKNOWN, csvStrings);
+        return new ReadOptions(idColumn, decimalPoint ? DecimalMark.POINT : DecimalMark.UNKNOWN, csvStrings, csvQuotes);
     }
 }

@@ -62,6 +62,13 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--ignore-unknown-keys", description = "Skip JSON keys that are not features of the scope.")
     private boolean ignoreUnknownKeys;
 
+    @Option(
+            names = "--last-file-wins",
+            description =
+                    "If files disagree on an ID, store the row that is read last. Default: refuse them, unless their"
+                            + " names or the order of the arguments show which is newer.")
+    private boolean lastFileWins;
+
     @Option(names = "--update", description = "Change only the features that a row has. Creates no entity or group.")
     private boolean update;
 
@@ -108,7 +115,13 @@ final class LoadCommand implements Callable<Integer> {
                 ttlSeconds,
                 nulls);
         LoadOptions options = new LoadOptions(
-                target.getScope(), groupNames, files.toReadOptions(), ignoreUnknownKeys, maxErrorCount, events);
+                target.getScope(),
+                groupNames,
+                files.toReadOptions(),
+                ignoreUnknownKeys,
+                maxErrorCount,
+                events,
+                lastFileWins);
         Catalog catalog = catalogFile == null ? target.fetchCatalog() : Catalog.parse(Files.readAllBytes(catalogFile));
         LoadSummary summary;
         try (FeatureStore store = dryRun ? null : target.openStore();

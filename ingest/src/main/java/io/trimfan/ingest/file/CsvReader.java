@@ -4,6 +4,9 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.ingest.file.CsvTokenizer.CsvRecord;
@@ -27,6 +30,7 @@ final class CsvReader implements FeatureFileReader {
     private static final int CHUNK_LENGTH = 1 << 18;
     static final Set<String> NULL_TEXTS = Set.of("", "null", "NULL", "None", "NA", "N/A", "n/a", "#N/A", "<NA>", "\\N");
 
+    private static final CharMatcher ARRAY_CHARACTERS = CharMatcher.anyOf("[]0123456789+-.,eE \r\n");
     private static final Splitter COMMA_SPLITTER = Splitter.on(',').trimResults();
     private static final Splitter WHITESPACE_SPLITTER =
             Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
@@ -41,7 +45,13 @@ final class CsvReader implements FeatureFileReader {
     private final BitSet stringColumns = new BitSet();
     private final CsvStrings csvStrings;
     private final DecimalMark decimalMark;
+    private final CsvQuotes csvQuotes;
+    private final char separator;
+    private final int idIndex;
     private List<CsvRecord> firstRecords;
+
+    /** What ended the file early. It is thrown after the records that precede it. */
+    private @Nullable Exception failure;
 
     CsvReader(Path file, TextInput input, ReadOptions options, ColumnResolver resolver) throws IOException {
         this.file = file;
@@ -53,13 +63,19 @@ final class CsvReader implements FeatureFileReader {
                 .filter(index -> resolver.isString(slots[index]))
                 .forEach(stringColumns::set);
         csvStrings = options.csvStrings();
+        csvQuotes = options.csvQuotes();
+        separator = header.separator();
+        idIndex = Iterables.indexOf(names, options::isIdColumn);
         tokenizer = new CsvTokenizer(
-                input.reader(), header.separator(), csvStrings == CsvStrings.NORMALIZED ? new BitSet() : stringColumns);
+                input.reader(),
+                separator,
+                csvQuotes,
+                csvStrings == CsvStrings.NORMALIZED ? new BitSet() : stringColumns);
         CsvRecord skipped;
         do {
             skipped = tokenizer.readRecord();
         } while (skipped != null && skipped.lineNumber() < header.lineNumber());
-        firstRecords = readRecords(tokenizer);
+        firstRecords = readRecords();
         decimalMark = options.decimalMark() == DecimalMark.UNKNOWN
                 ? DecimalMark.detectMark(
                         firstRecords.stream().flatMap(this::selectNumericFields).toList(), header.separator())
@@ -70,7 +86,7 @@ final class CsvReader implements FeatureFileReader {
     private static Header findHeader(String prefix, ReadOptions options) throws IOException {
         List<Header> candidates = new ArrayList<>();
         for (char separator : SEPARATORS) {
-            CsvTokenizer tokenizer = new CsvTokenizer(new StringReader(prefix), separator);
+            CsvTokenizer tokenizer = new CsvTokenizer(new StringReader(prefix), separator, options.csvQuotes());
             try {
                 CsvRecord record = tokenizer.readRecord();
                 while (record != null && record.lineNumber() <= HEADER_SEARCH_LINES) {
@@ -98,28 +114,65 @@ final class CsvReader implements FeatureFileReader {
                 .mapToObj(record.fields()::get);
     }
 
-    private static List<CsvRecord> readRecords(CsvTokenizer tokenizer) throws IOException {
+    private List<CsvRecord> readRecords() {
         List<CsvRecord> records = new ArrayList<>();
         long length = 0;
-        while (length < CHUNK_LENGTH) {
-            CsvRecord record = tokenizer.readRecord();
-            if (record == null) {
-                break;
+        try {
+            while (failure == null && length < CHUNK_LENGTH) {
+                CsvRecord record = tokenizer.readRecord();
+                if (record == null) {
+                    break;
+                }
+                checkNoRowsEnclosed(record);
+                records.add(record);
+                length += record.textLength() + record.fields().size();
             }
-            records.add(record);
-            length += record.textLength() + record.fields().size();
+        } catch (IOException | TrimfanException e) {
+            failure = e;
         }
         return records;
     }
 
+    /** Refuses a record of several lines if two of them would be rows without quoting. */
+    private void checkNoRowsEnclosed(CsvRecord record) {
+        if (csvQuotes != CsvQuotes.UNKNOWN
+                || record.fields().stream()
+                        .noneMatch(field -> CsvTokenizer.LINE_BREAK.matchesAnyOf(field) && !isNumberArray(field))) {
+            return;
+        }
+        long rowCount = String.join(String.valueOf(separator), record.fields())
+                .lines()
+                .map(Splitter.on(separator).trimResults()::splitToList)
+                .filter(fields -> fields.size() >= names.size() && Longs.tryParse(fields.get(idIndex)) != null)
+                .count();
+        if (rowCount > 1) {
+            throw invalidArgument(
+                    "the quotes on line %d are ambiguous, because they join %d lines that look like rows: pass"
+                            + " --csv-quotes literal if quotes are text, or --csv-quotes standard if they enclose one field",
+                    record.lineNumber(), rowCount);
+        }
+    }
+
+    private static boolean isNumberArray(String field) {
+        return field.startsWith("[") && field.endsWith("]") && ARRAY_CHARACTERS.matchesAllOf(field);
+    }
+
     @Override
     public @Nullable Chunk readChunk() throws IOException {
-        List<CsvRecord> records = firstRecords.isEmpty() ? readRecords(tokenizer) : firstRecords;
+        List<CsvRecord> records = firstRecords.isEmpty() ? readRecords() : firstRecords;
         firstRecords = List.of();
+        if (records.isEmpty() && failure != null) {
+            Throwables.throwIfInstanceOf(failure, IOException.class);
+            Throwables.throwIfUnchecked(failure);
+        }
         return records.isEmpty() ? null : sink -> records.forEach(record -> decodeRecord(record, sink));
     }
 
     private void decodeRecord(CsvRecord record, RowSink sink) {
+        if (record.error() != null) {
+            sink.rejectRow(RowError.ofLine(file, record.lineNumber(), 0, record.error()));
+            return;
+        }
         List<String> fields = record.fields();
         if (fields.equals(names)) {
             return; // Concatenated exports repeat the header.

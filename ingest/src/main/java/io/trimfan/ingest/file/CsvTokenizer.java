@@ -2,6 +2,7 @@ package io.trimfan.ingest.file;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
@@ -18,27 +19,38 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits RFC 4180 text into records of fields, skipping records whose fields are all blank. */
 final class CsvTokenizer {
+    static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
+
     private static final int MAX_FIELD_COUNT = 1 << 20;
 
-    /** A record that starts on line {@code lineNumber}, and whose fields have {@code textLength} characters in all. */
-    record CsvRecord(long lineNumber, List<String> fields, long textLength) {}
+    /**
+     * A record that starts on line {@code lineNumber}, and whose fields have {@code textLength} characters in all.
+     *
+     * @param error why the line is not valid CSV, in which case there are no fields
+     */
+    record CsvRecord(
+            long lineNumber,
+            List<String> fields,
+            long textLength,
+            @Nullable String error) {}
 
     private final CsvParser parser;
     private final BitSet untrimmedColumns;
 
     /** Trims every field. */
-    CsvTokenizer(Reader reader, char separator) throws IOException {
-        this(reader, separator, new BitSet());
+    CsvTokenizer(Reader reader, char separator, CsvQuotes quotes) throws IOException {
+        this(reader, separator, quotes, new BitSet());
     }
 
-    CsvTokenizer(Reader reader, char separator, BitSet untrimmedColumns) throws IOException {
+    CsvTokenizer(Reader reader, char separator, CsvQuotes quotes, BitSet untrimmedColumns) throws IOException {
         this.untrimmedColumns = untrimmedColumns;
         // TRIM_SPACES also lets spaces precede an opening quote, and Jackson cannot apply it to only some columns.
         parser = CsvFactory.builder()
                 .configure(CsvParser.Feature.TRIM_SPACES, untrimmedColumns.isEmpty())
                 .build()
                 .createParser(reader);
-        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
+        CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(separator);
+        parser.setSchema(quotes == CsvQuotes.LITERAL ? schema.withoutQuoteChar() : schema);
     }
 
     /** Returns the next record, or null at the end of the text. */
@@ -61,12 +73,33 @@ final class CsvTokenizer {
                     isBlank &= trimmed.isEmpty();
                 }
                 if (!isBlank) {
-                    return new CsvRecord(lineNumber, fields, textLength);
+                    return new CsvRecord(lineNumber, fields, textLength, null);
                 }
             }
             return null;
         } catch (JsonProcessingException e) {
-            throw invalidArgument("the row on line %d is not valid CSV: %s", lineNumber, JsonErrors.describeCause(e));
+            String cause = JsonErrors.describeCause(e) + "; if quotes are text in this file, pass --csv-quotes literal";
+            if (e instanceof JsonParseException && skipRestOfLine(lineNumber)) {
+                return new CsvRecord(lineNumber, List.of(), 1, "the row is not valid CSV: " + cause);
+            }
+            throw invalidArgument("the row on line %d is not valid CSV: %s", lineNumber, cause);
+        }
+    }
+
+    /** Returns false if the malformed record does not end on {@code lineNumber}, so that it may have enclosed other rows. */
+    private boolean skipRestOfLine(long lineNumber) throws IOException {
+        if (Integer.toUnsignedLong(parser.currentLocation().getLineNr()) != lineNumber) {
+            return false;
+        }
+        try {
+            while (parser.nextToken() == JsonToken.VALUE_STRING) {
+                if (LINE_BREAK.matchesAnyOf(parser.getText())) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (JsonProcessingException _) {
+            return false;
         }
     }
 }

@@ -31,7 +31,10 @@ public final class FeatureFiles {
         int sortedRunIndex = 0;
         for (int index = 0; index < paths.size(); index++) {
             Path path = paths.get(index);
-            if (index > 0 && paths.get(index - 1).compareTo(path) >= 0) {
+            if (index > 0
+                    && (InputFile.isPipe(path)
+                            || InputFile.isPipe(paths.get(index - 1))
+                            || !PathOrder.mayBeWildcardOrder(paths.get(index - 1), path))) {
                 sortedRunIndex++;
             }
             try (Stream<Path> entries = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
@@ -62,7 +65,7 @@ public final class FeatureFiles {
     /** Opens a JSON Lines, CSV or Parquet file, recognized by its content. */
     public static FeatureFileReader openFile(Path file, ReadOptions options, ColumnResolver resolver)
             throws IOException {
-        PartitionColumns partitionColumns = new PartitionColumns(file, resolver);
+        PartitionColumns partitionColumns = new PartitionColumns(file, resolver, options.csvStrings());
         return partitionColumns.addValues(openReader(file, options, partitionColumns));
     }
 

@@ -12,6 +12,10 @@ import java.util.regex.Pattern;
 final class FileSignatures {
     private static final int PREFIX_LENGTH = 512;
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\x00-\\x08\\x0E-\\x1F]");
+
+    /** A data frame, or a skippable frame, with which pzstd starts. */
+    private static final Pattern ZSTANDARD_FRAME = Pattern.compile("\\x28\\xB5\\x2F\\xFD|[\\x50-\\x5F]\\x2A\\x4D\\x18");
+
     private static final String EXPORT = "export it as Parquet, CSV or JSON Lines";
     private static final String SAVE_AS_CSV = "save the sheet as CSV";
     private static final String EXTRACT = "extract it first";
@@ -62,7 +66,7 @@ final class FileSignatures {
     }
 
     static boolean isZstandard(String prefix) {
-        return prefix.startsWith("(\265/\375");
+        return ZSTANDARD_FRAME.matcher(prefix).lookingAt();
     }
 
     static void checkSupported(String prefix) {

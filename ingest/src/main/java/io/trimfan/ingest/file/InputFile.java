@@ -1,5 +1,6 @@
 package io.trimfan.ingest.file;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -9,11 +10,15 @@ import java.nio.file.Path;
  * @param sortedRunIndex equal for consecutive arguments in alphabetical order, which one shell wildcard may have produced
  */
 public record InputFile(Path path, int argumentIndex, int sortedRunIndex) {
+    /** Whether reading {@code path} consumes its content. */
+    public static boolean isPipe(Path path) {
+        return path.startsWith("/dev/stdin")
+                || path.startsWith("/dev/fd")
+                || !(Files.isRegularFile(path) || Files.isDirectory(path));
+    }
+
     /** Whether the user's arguments or the files' names say that {@code later}, which is read later, is newer. */
     public boolean isOrderedBefore(InputFile later) {
-        if (argumentIndex == later.argumentIndex) {
-            return PathOrder.isOrderSignificant(path, later.path);
-        }
-        return sortedRunIndex != later.sortedRunIndex || !PathOrder.isAlphabeticalOrderMisleading(path, later.path);
+        return sortedRunIndex != later.sortedRunIndex || PathOrder.isOlderByName(path, later.path);
     }
 }

@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds the columns that a file's partition directories name. A value in the file itself takes precedence. */
 final class PartitionColumns implements ColumnResolver {
-    private record Column(int slot, @Nullable String text, boolean isString) {}
+    private record Column(int slot, PartitionValue value, boolean isString, CsvStrings strings) {}
 
     private final ColumnResolver resolver;
+    private final CsvStrings strings;
     private final Map<String, PartitionValue> unresolvedValues = new LinkedHashMap<>();
     private final List<Column> columns = new ArrayList<>();
 
-    PartitionColumns(Path file, ColumnResolver resolver) {
+    PartitionColumns(Path file, ColumnResolver resolver, CsvStrings strings) {
         this.resolver = resolver;
+        this.strings = strings;
         Path path = file.normalize();
         for (int index = 0; index < path.getNameCount() - 1; index++) {
             PartitionValue value = PartitionValue.parse(path.getName(index).toString());
@@ -74,7 +76,7 @@ final class PartitionColumns implements ColumnResolver {
 
     private void addColumn(int slot, PartitionValue value) {
         if (slot != IGNORED) {
-            columns.add(new Column(slot, value.text(), isString(slot)));
+            columns.add(new Column(slot, value, isString(slot), strings));
         }
     }
 
@@ -180,12 +182,14 @@ final class PartitionColumns implements ColumnResolver {
                 if (assignedSlots.get(column.slot())) {
                     continue;
                 }
-                if (column.text() == null) {
+                String text =
+                        column.value().decodeValue(column.isString(), isNullable(column.slot()), column.strings());
+                if (text == null) {
                     sink.setNull(column.slot());
                 } else if (column.isString()) {
-                    sink.setString(column.slot(), column.text());
+                    sink.setString(column.slot(), text);
                 } else {
-                    sink.setText(column.slot(), column.text());
+                    sink.setText(column.slot(), text);
                 }
             }
             assignedSlots.clear();

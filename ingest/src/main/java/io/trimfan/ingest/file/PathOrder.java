@@ -1,16 +1,17 @@
 package io.trimfan.ingest.file;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Doubles;
 import java.nio.file.Path;
+import java.text.Collator;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * The order in which the files of a directory are read, which decides the row that a repeated ID keeps. Numbers compare
@@ -18,7 +19,8 @@ import java.util.stream.IntStream;
  */
 final class PathOrder {
     private static final Pattern DIGITS = Pattern.compile("\\d+");
-    private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}");
+    private static final CharMatcher LETTER_OR_DIGIT =
+            CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('0', '9'));
 
     /** The sort key of one file or directory name. {@code number} is a partition's value, or else infinite. */
     private record NameKey(String prefix, double number, String text) {
@@ -46,53 +48,43 @@ final class PathOrder {
         }
     }
 
-    private record NamePair(String first, String second) {}
-
     private PathOrder() {}
 
-    /**
-     * Whether the order of two paths says which is newer: the first names that differ do so only in their numbers, or one
-     * is a null partition. Random names, as pandas and Spark give to appended files, also differ in letters.
-     */
-    static boolean isOrderSignificant(Path first, Path second) {
-        return findDifferentNames(first, second).stream()
-                .allMatch(names -> maskNumbers(names.first).equals(maskNumbers(names.second))
-                        || isNullPartition(names.first)
-                        || isNullPartition(names.second));
+    /** Whether the names show that {@code second} is newer than {@code first}. */
+    static boolean isOlderByName(Path first, Path second) {
+        return NameAge.isOrderSignificant(first, second)
+                && sortPaths(List.of(first, second)).getFirst().equals(first);
     }
 
     /**
-     * Whether a shell wildcard that lists {@code first} before {@code second} may have put the newer file first: their
-     * names are random, or their numbers descend, as in {@code part-10 part-9}.
+     * Whether one shell wildcard may have listed {@code first} before {@code second}. The shell's locale decides the rank of
+     * letter case, punctuation and accents, and may ignore them.
      */
-    static boolean isAlphabeticalOrderMisleading(Path first, Path second) {
-        if (isOrderSignificant(first, second)) {
-            return !sortPaths(List.of(first, second)).getFirst().equals(first);
+    static boolean mayBeWildcardOrder(Path first, Path second) {
+        if (first.isAbsolute() != second.isAbsolute() || first.equals(second)) {
+            return false;
         }
-        return findDifferentNames(first, second).stream()
-                .anyMatch(names -> UUID.matcher(names.first).find()
-                        && UUID.matcher(names.second).find());
+        String firstText = Ascii.toLowerCase(first.toString());
+        String secondText = Ascii.toLowerCase(second.toString());
+        CharMatcher punctuation = CharMatcher.ascii().and(LETTER_OR_DIGIT.negate());
+        return first.compareTo(second) < 0
+                || mayAscend(firstText, secondText)
+                || mayAscend(punctuation.removeFrom(firstText), punctuation.removeFrom(secondText))
+                || Collator.getInstance().compare(firstText, secondText) < 0;
     }
 
-    private static Optional<NamePair> findDifferentNames(Path first, Path second) {
-        return IntStream.range(0, Math.min(first.getNameCount(), second.getNameCount()))
-                .mapToObj(index -> new NamePair(
-                        first.getName(index).toString(), second.getName(index).toString()))
-                .filter(names -> !names.first.equals(names.second))
-                .findFirst();
-    }
-
-    private static String maskNumbers(String name) {
-        PartitionValue partition = PartitionValue.parse(name);
-        boolean isNumber = partition != null && partition.text() != null && Doubles.tryParse(partition.text()) != null;
-        return isNumber
-                ? name.substring(0, name.indexOf('=')) + "=0"
-                : DIGITS.matcher(name).replaceAll("0");
-    }
-
-    private static boolean isNullPartition(String name) {
-        PartitionValue partition = PartitionValue.parse(name);
-        return partition != null && partition.text() == null;
+    private static boolean mayAscend(String first, String second) {
+        int index = Strings.commonPrefix(first, second).length();
+        if (index == first.length() || index == second.length()) {
+            return first.length() <= second.length();
+        }
+        char character = first.charAt(index);
+        char otherCharacter = second.charAt(index);
+        if (LETTER_OR_DIGIT.matches(character) && CharMatcher.ascii().matches(otherCharacter)) {
+            // No locale ranks punctuation after letters and digits.
+            return LETTER_OR_DIGIT.matches(otherCharacter) && character < otherCharacter;
+        }
+        return true;
     }
 
     static List<Path> sortPaths(List<Path> paths) {
