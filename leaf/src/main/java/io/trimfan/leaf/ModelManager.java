@@ -17,6 +17,7 @@ import io.trimfan.transport.RegistryRecords;
 import io.trimfan.transport.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -153,6 +154,12 @@ public final class ModelManager {
         ModelVersion standby = standbyVersion == null ? selected : new ModelVersion(deployment.model(), standbyVersion);
         // The stable version loads first, in case the memory does not hold both.
         ModelVersion stable = new ModelVersion(deployment.model(), deployment.stableVersion());
+        if (activeModel == null && loadErrors.containsKey(selected) && exceedsMemory(stable)) {
+            servePreviousVersion(deployment, List.of(stable, selected));
+            if (activeModel == null) {
+                return;
+            }
+        }
         retainVersions(List.of(stable, selected, standby));
 
         // A leaf that has just started waits for its standby version too, since it may lose the registry at any time.
@@ -163,18 +170,27 @@ public final class ModelManager {
         if (model == null && loadErrors.containsKey(selected)) {
             model = loadedModels.get(stable);
         }
-        LoadError stableError = loadErrors.get(stable);
-        if (model == null
-                && activeModel == null
-                && canaryVersion == null
-                && stableError != null
-                && stableError.outOfMemory()) {
-            // Before its restart, the leaf refused the stable version too, and kept serving the previous one.
-            model = loadedModels.get(standby);
-        }
         if (model != null) {
             activateModel(model);
         }
+    }
+
+    /** Loads the latest earlier version that fits, which the leaf kept serving until its restart, and activates it. */
+    private void servePreviousVersion(Deployment deployment, List<ModelVersion> failedVersions) {
+        List<ModelVersion> required = new ArrayList<>(failedVersions);
+        for (String version : deployment.previousVersions()) {
+            required.add(new ModelVersion(deployment.model(), version));
+            if (!exceedsMemory(required.getLast())) {
+                break;
+            }
+        }
+        retainVersions(required);
+        activateModel(loadedModels.get(required.getLast()));
+    }
+
+    private boolean exceedsMemory(ModelVersion version) {
+        LoadError error = loadErrors.get(version);
+        return error != null && error.outOfMemory();
     }
 
     /** Loads the versions in {@code required}, and forgets all others but the active one. */
