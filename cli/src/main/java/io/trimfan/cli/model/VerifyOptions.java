@@ -35,6 +35,8 @@ final class VerifyOptions {
             description = "Publish a tree model without --verify. 'model list' shows it as unverified.")
     private boolean declined;
 
+    private final List<ScoreVerifier> verifiers = new ArrayList<>();
+
     boolean isRequested() {
         if (declined && !filePairs.isEmpty()) {
             throw invalidArgument("--verify and --no-verify exclude each other");
@@ -53,9 +55,12 @@ final class VerifyOptions {
 
     /** Returns the number of rows verified, which is 0 without {@code --verify}. */
     int verifyModel(Model model, Catalog catalog) throws IOException {
+        for (int i = 2 * verifiers.size(); i < filePairs.size(); i += 2) {
+            verifiers.add(new ScoreVerifier(filePairs.get(i), filePairs.get(i + 1)));
+        }
         int rowCount = 0;
-        for (int i = 0; i < filePairs.size(); i += 2) {
-            rowCount += ScoreVerifier.verifyScores(model, catalog, filePairs.get(i), filePairs.get(i + 1), tolerance);
+        for (ScoreVerifier verifier : verifiers) {
+            rowCount += verifier.verifyScores(model, catalog, tolerance);
         }
         return rowCount;
     }

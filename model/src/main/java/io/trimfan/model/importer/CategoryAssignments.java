@@ -1,10 +1,10 @@
 package io.trimfan.model.importer;
 
-import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.core.deployment.ImportOptions.NO_COLUMN;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
@@ -45,14 +45,18 @@ final class CategoryAssignments {
     private final BitSet boolColumns = new BitSet();
 
     CategoryAssignments(
-            List<List<JsonNode>> lists, List<LightGbmColumn> columns, Catalog catalog, Set<Integer> readColumns) {
+            List<List<JsonNode>> lists,
+            List<LightGbmColumn> columns,
+            Catalog catalog,
+            Set<Integer> readColumns,
+            boolean storesCodes) {
         if ((long) lists.size() * columns.size() > MAX_PAIR_COUNT) {
             throw createTooManyError();
         }
         this.lists = lists;
         this.columns = columns;
         this.readColumns = readColumns;
-        listKinds = lists.stream().map(CategoryAssignments::classifyList).toList();
+        listKinds = lists.stream().map(list -> classifyList(list, storesCodes)).toList();
         for (LightGbmColumn column : columns) {
             Feature feature = catalog.findFeature(column.name());
             stringColumns.set(column.index(), feature != null && feature.type() == ValueType.STRING);
@@ -90,6 +94,15 @@ final class CategoryAssignments {
             prefixes = extendedPrefixes;
         }
         return List.copyOf(prefixes.keySet());
+    }
+
+    /** Returns, per list, the indexes of the columns that have it in some assignment. */
+    BitSet[] findPossibleColumns(BiPredicate<Integer, LightGbmColumn> isPlausible) {
+        BitSet[] candidates = findCandidates(isPlausible);
+        for (int listIndex = 0; listIndex < lists.size(); listIndex++) {
+            candidates[listIndex].and(findSuccessors(listIndex == 0 ? null : candidates[listIndex - 1]));
+        }
+        return candidates;
     }
 
     /** Returns, per list, the columns that accept it and that leave a valid assignment for the later lists. */
@@ -141,9 +154,11 @@ final class CategoryAssignments {
                 };
     }
 
-    private static ListKind classifyList(List<JsonNode> categories) {
+    private static ListKind classifyList(List<JsonNode> categories, boolean storesCodes) {
         if (CategoryLists.hasStrings(categories)) {
-            return CategoryLists.hasNumberTexts(categories) ? ListKind.NUMBER_TEXTS : ListKind.STRINGS;
+            boolean isConvertible =
+                    CategoryLists.hasNumberTexts(categories) || CategoryLists.hasUnmappedTexts(categories);
+            return isConvertible && !storesCodes ? ListKind.NUMBER_TEXTS : ListKind.STRINGS;
         }
         if (!CategoryLists.requiresEncoding(categories)) {
             return ListKind.CODES;
@@ -154,7 +169,8 @@ final class CategoryAssignments {
     }
 
     private static RuntimeException createTooManyError() {
-        return invalidArgument(
+        return new TrimfanException(
+                TrimfanException.Code.TOO_LARGE,
                 "pandas_categorical fits the columns in more than %d ways; pass --category-columns with the"
                         + " training columns of dtype 'category', in order",
                 MAX_ASSIGNMENT_COUNT);

@@ -14,12 +14,14 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.model.tree.InputEncoding;
 import java.math.BigDecimal;
 import java.nio.charset.CharsetEncoder;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CategoryLists {
     private static final Pattern NUMBER = Pattern.compile("[-+]?\\d{1,30}(\\.\\d{1,30})?");
+
+    /** Every text that a numeric or bool feature accepts. */
+    private static final Pattern CONVERTIBLE_TEXT =
+            Pattern.compile("(?i)true|false|[-+]?(\\d++\\.?\\d*+|\\.\\d++)(e[-+]?\\d++)?");
 
     private CategoryLists() {}
 
@@ -55,9 +61,40 @@ final class CategoryLists {
         return NUMBER.matcher(text).matches() ? new BigDecimal(text) : null;
     }
 
+    /**
+     * Whether a string is stored as a number other than its code, but is no plain decimal, such as "True" or ".5". {@link
+     * StoredCategories#VALUES} skips these, which published versions rely on.
+     */
+    static boolean hasUnmappedTexts(List<JsonNode> categories) {
+        return IntStream.range(0, categories.size()).anyMatch(code -> {
+            JsonNode category = categories.get(code);
+            String text = category.asText().strip();
+            return category.isTextual()
+                    && parseNumberText(category) == null
+                    && CONVERTIBLE_TEXT.matcher(text).matches()
+                    && !(code < 2 && text.equalsIgnoreCase(Boolean.toString(code == 1)));
+        });
+    }
+
     /** Returns the ambiguity of a column that the trees read, if its feature is numeric and its list has number texts. */
-    static Optional<Ambiguity> findNumberTextAmbiguity(String columnName, List<JsonNode> categories, Catalog catalog) {
-        if (!hasNumberTexts(categories) || isStringColumn(columnName, catalog)) {
+    static Optional<Ambiguity> findNumberTextAmbiguity(
+            String columnName, List<JsonNode> categories, Catalog catalog, ImportOptions options) {
+        if (options.storedCategories() == StoredCategories.CODES || isStringColumn(columnName, catalog)) {
+            return Optional.empty();
+        }
+        if (hasUnmappedTexts(categories)) {
+            String description =
+                    ("feature '%.300s' is not a string and its categories are the strings %.100s, so a stored category"
+                                    + " would be mistaken for an index into that list. Store them in a string feature")
+                            .formatted(columnName, categories);
+            if (options.storedCategories() == StoredCategories.VALUES) {
+                throw invalidArgument("--stored-categories=values does not apply: %s", description);
+            }
+            return Optional.of(new Ambiguity(
+                    description + ", or confirm that the feature holds codes",
+                    List.of(ImportOptions.of(StoredCategories.CODES))));
+        }
+        if (options.storedCategories() != null || !hasNumberTexts(categories)) {
             return Optional.empty();
         }
         return Optional.of(new Ambiguity(
@@ -65,6 +102,12 @@ final class CategoryLists {
                                 + " category or an index into that list")
                         .formatted(columnName, categories),
                 List.of(ImportOptions.of(StoredCategories.VALUES), ImportOptions.of(StoredCategories.CODES))));
+    }
+
+    /** Returns the ambiguity with the fewest alternatives, because one option applies to all columns. */
+    static Optional<Ambiguity> selectStrictest(Stream<Ambiguity> ambiguities) {
+        return ambiguities.min(
+                Comparator.comparingInt(ambiguity -> ambiguity.alternatives().size()));
     }
 
     static boolean isStringColumn(String columnName, Catalog catalog) {

@@ -9,10 +9,9 @@ import java.util.stream.IntStream;
 /**
  * A training column of a LightGBM model, with its range from {@code feature_infos}.
  *
- * @param minCode the smallest training value that is not negative
  * @param maxCode the largest training value, or infinite if the values cannot be category codes
  */
-record LightGbmColumn(int index, String name, Kind kind, double minCode, double maxCode) {
+record LightGbmColumn(int index, String name, Kind kind, double maxCode) {
     private static final Splitter VALUE_SPLITTER =
             Splitter.on(CharMatcher.anyOf("[:]")).omitEmptyStrings();
 
@@ -36,24 +35,18 @@ record LightGbmColumn(int index, String name, Kind kind, double minCode, double 
         return maxCode < categories.size();
     }
 
-    boolean coversRange(LightGbmColumn other) {
-        return minCode <= other.minCode && maxCode >= other.maxCode;
-    }
-
     // An entry is "none", "[min:max]", or categories separated by colons, with -1 for missing.
     private static LightGbmColumn parseColumn(int index, String name, String featureInfo) {
         if (featureInfo.equals("none")) {
-            return new LightGbmColumn(index, name, Kind.CONSTANT, -1, -1);
+            return new LightGbmColumn(index, name, Kind.CONSTANT, -1);
         }
         Kind kind = featureInfo.startsWith("[") ? Kind.NUMERIC : Kind.CATEGORICAL;
-        double minCode = Double.POSITIVE_INFINITY;
         double maxCode = -1;
         for (String token : VALUE_SPLITTER.split(featureInfo)) {
             double value = LightGbmSection.parseDouble(token, "feature_infos value");
             boolean isCode = kind == Kind.CATEGORICAL || (value >= 0 && value == Math.rint(value));
-            minCode = value < 0 ? minCode : Math.min(minCode, value);
             maxCode = Math.max(maxCode, isCode ? value : Double.POSITIVE_INFINITY);
         }
-        return new LightGbmColumn(index, name, kind, minCode, maxCode);
+        return new LightGbmColumn(index, name, kind, maxCode);
     }
 }

@@ -70,6 +70,17 @@ final class LightGbmDocument {
         return streamLines().anyMatch(line -> line.startsWith(PANDAS_PREFIX));
     }
 
+    /** Whether the Python package had no data frame to take lists from, as with an array or a saved Dataset. */
+    boolean hasNullPandasCategories() {
+        return streamLines().anyMatch((PANDAS_PREFIX + "null")::equals);
+    }
+
+    /** Whether the file records a value for the training parameter {@code name}. */
+    boolean hasParameter(String name) {
+        String prefix = "[" + name + ": ";
+        return streamLines().anyMatch(line -> line.startsWith(prefix) && !line.equals(prefix + "]"));
+    }
+
     /** Whether the file ends as LightGBM's native library ends it, before the Python package appends to it. */
     boolean endsAfterParameters() {
         int start = Math.max(text.length - MAX_ENDING_LENGTH, 0);
@@ -80,7 +91,7 @@ final class LightGbmDocument {
 
     /** Whether LightGBM's command-line program trained the model from a file. */
     boolean namesDataFile() {
-        return streamLines().anyMatch(line -> line.startsWith("[data: ") && !line.equals("[data: ]"));
+        return hasParameter("data");
     }
 
     private static boolean isSectionBoundary(String line) {

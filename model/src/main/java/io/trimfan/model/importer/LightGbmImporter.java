@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ImportOptions;
+import io.trimfan.core.deployment.ImportOptions.StoredCategories;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.model.Link;
 import io.trimfan.model.TreeEnsemble;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -27,6 +30,7 @@ import java.util.stream.Stream;
 /** Imports the text model of LightGBM: the boosting types gbdt, goss, dart and rf, with constant or linear leaves. */
 final class LightGbmImporter {
     private static final String BINARY_OBJECTIVE_PREFIX = "binary sigmoid:";
+    private static final double THRESHOLD_TOLERANCE = 1e-6;
 
     private record InputKey(int column, Numeric encoding) {}
 
@@ -49,25 +53,23 @@ final class LightGbmImporter {
     }
 
     List<Ambiguity> listAmbiguities(Catalog catalog) {
+        Numbers.checkLength(columnNames.size(), header.getInt("max_feature_idx") + 1, "feature_names");
         Set<Integer> readColumns = findReadColumns();
         List<Ambiguity> ambiguities = new ArrayList<>();
         if (options.categoryColumns() == null) {
             ambiguities.addAll(listColumnAmbiguities(catalog, readColumns));
         }
-        if (options.storedCategories() == null) {
-            List<ImportOptions> assignments = ambiguities.isEmpty()
-                    ? List.of(options)
-                    : ambiguities.getFirst().alternatives();
-            assignments.stream()
-                    .flatMap(assignment -> assignColumns(assignment).entrySet().stream())
-                    .filter(list -> readColumns.contains(list.getKey()))
-                    .flatMap(list ->
-                            CategoryLists.findNumberTextAmbiguity(
-                                    columnNames.get(list.getKey()), list.getValue(), catalog)
-                                    .stream())
-                    .findFirst()
-                    .ifPresent(ambiguities::add);
-        }
+        List<ImportOptions> assignments = ambiguities.isEmpty()
+                ? List.of(options)
+                : ambiguities.getFirst().alternatives();
+        CategoryLists.selectStrictest(assignments.stream()
+                        .flatMap(assignment -> assignColumns(assignment).entrySet().stream())
+                        .filter(list -> readColumns.contains(list.getKey()))
+                        .flatMap(list -> CategoryLists.findNumberTextAmbiguity(
+                                columnNames.get(list.getKey()), list.getValue(), catalog, options)
+                                .stream()))
+                .ifPresent(ambiguities::add);
+        findMissingListAmbiguity(readColumns).ifPresent(ambiguities::add);
         return ambiguities;
     }
 
@@ -81,24 +83,71 @@ final class LightGbmImporter {
         if (!document.hasPandasCategories()) {
             return checkListsNotLost(readColumns);
         }
-        List<List<String>> assignments = pandasCategories.listAssignments(catalog, readColumns);
-        if (assignments.isEmpty()) {
+        Ambiguity ambiguity = pandasCategories.findAmbiguity(
+                catalog, readColumns, findFractionalColumns(), options.storedCategories() == StoredCategories.CODES);
+        if (ambiguity == null) {
             checkNoStringFeatureRead(catalog, readColumns);
+            return List.of();
         }
-        List<ImportOptions> alternatives = assignments.stream()
-                .filter(names -> !names.isEmpty())
-                .map(ImportOptions::ofCategoryColumns)
-                .toList();
-        return alternatives.isEmpty()
-                ? List.of()
-                : List.of(new Ambiguity(
-                        "pandas_categorical does not name the training columns of dtype 'category', and several fit",
-                        alternatives,
-                        /* requiresDecision= */ alternatives.size() > 1));
+        return List.of(ambiguity);
     }
 
-    ImmutableSetMultimap<String, List<String>> getStringLists() {
-        return pandasCategories.getStringLists();
+    // Dataset.save_binary keeps the column names and drops the lists. The file then equals one from a named array of
+    // codes.
+    private Optional<Ambiguity> findMissingListAmbiguity(Set<Integer> readColumns) {
+        if (options.storedCategories() == StoredCategories.CODES || !document.hasNullPandasCategories()) {
+            return Optional.empty();
+        }
+        return LightGbmColumn.parseColumns(header).stream()
+                .filter(column -> readColumns.contains(column.index())
+                        && column.kind() == LightGbmColumn.Kind.CATEGORICAL
+                        && !column.name().equals("Column_" + column.index()))
+                .findFirst()
+                .map(column -> {
+                    String description =
+                            ("the file has no category list for feature '%.300s', so only the codes of training"
+                                            + " score correctly. LightGBM drops the lists from a saved Dataset")
+                                    .formatted(column.name());
+                    if (options.storedCategories() == StoredCategories.VALUES) {
+                        throw invalidArgument("--stored-categories=values does not apply: %s", description);
+                    }
+                    return new Ambiguity(
+                            description + ". Train from the data frame, or confirm that the features hold codes",
+                            List.of(ImportOptions.of(StoredCategories.CODES)));
+                });
+    }
+
+    StringCategories getStringCategories(Catalog catalog) {
+        ImmutableSetMultimap<String, List<String>> possibleLists =
+                pandasCategories.getPossibleStringLists(catalog, findFractionalColumns(), options.categoryColumns());
+        ImmutableSetMultimap<String, List<String>> usualLists = pandasCategories.getStringLists();
+        Set<String> decidedColumns =
+                options.categoryColumns() == null ? Set.of() : Set.copyOf(options.categoryColumns());
+        return new StringCategories(
+                ImmutableSetMultimap.copyOf(Multimaps.filterEntries(
+                        possibleLists,
+                        entry -> decidedColumns.contains(entry.getKey())
+                                || usualLists.containsEntry(entry.getKey(), entry.getValue()))),
+                possibleLists,
+                options.storedCategories() == StoredCategories.VALUES);
+    }
+
+    /** Returns the columns that cannot hold codes, because a threshold is not the midpoint of two integers. */
+    private Set<Integer> findFractionalColumns() {
+        Set<Integer> columns = new HashSet<>();
+        if (!document.hasParameter("forcedbins_filename")) {
+            document.forEachTree(tree -> {
+                int splitCount = tree.getInt("num_leaves") - 1;
+                int[] splitColumns = tree.getInts("split_feature", splitCount);
+                double[] thresholds = tree.getDoubles("threshold", splitCount);
+                for (int split = 0; split < splitCount; split++) {
+                    if (Math.abs(2 * thresholds[split] - Math.rint(2 * thresholds[split])) > THRESHOLD_TOLERANCE) {
+                        columns.add(splitColumns[split]);
+                    }
+                }
+            });
+        }
+        return columns;
     }
 
     // Only the Python package writes the lists, after the rest of the file. So a file that was cut exactly there equals

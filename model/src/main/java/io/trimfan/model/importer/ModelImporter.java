@@ -57,15 +57,12 @@ public final class ModelImporter {
         };
     }
 
-    /**
-     * Returns, by training column, the string categories in the order of their codes. A column has several lists if the
-     * file does not determine which is its own.
-     */
-    public static ImmutableSetMultimap<String, List<String>> readStringCategories(byte[] artifact) {
+    /** Returns the string categories of a version that was published with {@code decisions} and reads {@code catalog}. */
+    public static StringCategories readStringCategories(byte[] artifact, Catalog catalog, ImportOptions decisions) {
         return switch (ModelFormat.detectFormat(artifact)) {
-            case LINEAR -> ImmutableSetMultimap.of();
-            case XGBOOST_JSON, XGBOOST_UBJSON -> new XgboostImporter(artifact, ImportOptions.DEFAULT).getStringLists();
-            case LIGHTGBM_TEXT -> new LightGbmImporter(artifact, ImportOptions.DEFAULT).getStringLists();
+            case LINEAR -> new StringCategories(ImmutableSetMultimap.of(), ImmutableSetMultimap.of(), false);
+            case XGBOOST_JSON, XGBOOST_UBJSON -> new XgboostImporter(artifact, decisions).getStringCategories();
+            case LIGHTGBM_TEXT -> new LightGbmImporter(artifact, decisions).getStringCategories(catalog);
         };
     }
 

@@ -8,14 +8,18 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSetMultimap;
 import io.trimfan.core.Json;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.importer.LightGbmColumn.Kind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The category lists in LightGBM's {@code pandas_categorical} line.
@@ -105,21 +109,61 @@ final class PandasCategories {
         return listByColumn;
     }
 
-    /** Returns the plausible arguments of {@link #assignColumns(List)} that differ in the columns that trees read. */
-    List<List<String>> listAssignments(Catalog catalog, Set<Integer> readColumns) {
-        MatchRule rule = selectRule();
-        List<LightGbmColumn> matches = matchGreedily(lists, columns, rule);
-        if (matches.size() < lists.size()) {
-            return List.of();
+    /**
+     * Returns what the file leaves open about the argument of {@link #assignColumns(List)}, or null if no assignment fits.
+     * Any column of small integers may have a list: a category column is numeric if it is ordered or if {@code
+     * categorical_feature} omits it, constant if it is rarely set, and need not have every category.
+     */
+    @Nullable
+    Ambiguity findAmbiguity(
+            Catalog catalog, Set<Integer> readColumns, Set<Integer> fractionalColumns, boolean storesCodes) {
+        CategoryAssignments assignments = new CategoryAssignments(lists, columns, catalog, readColumns, storesCodes);
+        List<List<String>> alternatives;
+        boolean requiresDecision;
+        try {
+            alternatives = assignments.listAssignments((_, column) -> !fractionalColumns.contains(column.index()));
+            requiresDecision = alternatives.size() > 1;
+        } catch (TrimfanException tooManyAssignments) {
+            // Verification can still confirm one of the usual assignments.
+            MatchRule rule = selectRule();
+            alternatives = assignments.listAssignments((index, column) -> rule.acceptsColumn(column, lists.get(index)));
+            if (alternatives.isEmpty()) {
+                throw tooManyAssignments;
+            }
+            requiresDecision = true;
         }
-        // A category column that categorical_feature leaves out is numeric, and looks like a column of small integers.
-        CategoryAssignments assignments = new CategoryAssignments(lists, columns, catalog, readColumns);
-        List<List<String>> plausible = assignments.listAssignments((listIndex, column) ->
-                rule.acceptsColumn(column, lists.get(listIndex)) || column.coversRange(matches.get(listIndex)));
-        return plausible.isEmpty() ? assignments.listAssignments((_, _) -> true) : plausible;
+        return alternatives.isEmpty() || lists.isEmpty()
+                ? null
+                : new Ambiguity(
+                        "pandas_categorical does not name the training columns of dtype 'category', and several fit",
+                        alternatives.stream()
+                                .map(ImportOptions::ofCategoryColumns)
+                                .toList(),
+                        requiresDecision);
     }
 
-    /** Returns each column's list of strings, or the candidates for it. */
+    /** Returns every list of strings that each column can have, given the {@code columnNames} that were decided. */
+    ImmutableSetMultimap<String, List<String>> getPossibleStringLists(
+            Catalog catalog, Set<Integer> fractionalColumns, @Nullable List<String> columnNames) {
+        BitSet[] possibleColumns = new CategoryAssignments(lists, columns, catalog, Set.of(), /* storesCodes= */ true)
+                .findPossibleColumns((index, column) -> {
+                    String name = columnNames == null ? NO_COLUMN : columnNames.get(index);
+                    return name.equals(NO_COLUMN)
+                            ? !fractionalColumns.contains(column.index())
+                            : column.name().equals(name.replace(' ', '_'));
+                });
+        ImmutableSetMultimap.Builder<String, List<String>> listsByName = ImmutableSetMultimap.builder();
+        for (int i = 0; i < lists.size(); i++) {
+            if (CategoryLists.hasStrings(lists.get(i))) {
+                List<String> strings = CategoryLists.toStrings(lists.get(i));
+                possibleColumns[i].stream()
+                        .forEach(column -> listsByName.put(columns.get(column).name(), strings));
+            }
+        }
+        return listsByName.build();
+    }
+
+    /** Returns each column's list of strings under the usual assignments. */
     ImmutableSetMultimap<String, List<String>> getStringLists() {
         MatchRule rule = selectRule();
         List<LightGbmColumn> firstMatches = matchGreedily(lists, columns, rule);

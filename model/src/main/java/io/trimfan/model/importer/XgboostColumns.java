@@ -81,11 +81,10 @@ final class XgboostColumns {
     List<Ambiguity> listAmbiguities(Set<Integer> readColumns, Set<Integer> categoricalColumns, Catalog catalog) {
         Optional<Ambiguity> missingList =
                 categoricalColumns.stream().findFirst().flatMap(this::findMissingListAmbiguity);
-        Optional<Ambiguity> numberTexts = readColumns.stream()
-                .filter(_ -> options.storedCategories() == null)
+        Optional<Ambiguity> numberTexts = CategoryLists.selectStrictest(readColumns.stream()
                 .flatMap(column ->
-                        CategoryLists.findNumberTextAmbiguity(getName(column), getStrings(column), catalog).stream())
-                .findFirst();
+                        CategoryLists.findNumberTextAmbiguity(getName(column), getStrings(column), catalog, options)
+                                .stream()));
         Optional<Ambiguity> ambiguousList = readColumns.stream()
                 .filter(column ->
                         options.intactCategories() == null && CategoryLists.isStringColumn(getName(column), catalog))

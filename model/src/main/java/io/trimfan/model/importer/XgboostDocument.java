@@ -37,6 +37,7 @@ record XgboostDocument(int[] version, Learner learner) {
     record Learner(
             @JsonSetter(nulls = AS_EMPTY) Map<String, String> attributes,
             @JsonSetter(nulls = AS_EMPTY) List<String> featureNames,
+            @JsonSetter(nulls = AS_EMPTY) List<String> featureTypes,
             Booster gradientBooster,
             Parameters learnerModelParam,
             Objective objective) {}

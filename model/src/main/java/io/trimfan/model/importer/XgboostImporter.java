@@ -16,6 +16,7 @@ import com.google.common.primitives.ImmutableDoubleArray;
 import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ImportOptions;
+import io.trimfan.core.deployment.ImportOptions.StoredCategories;
 import io.trimfan.core.deployment.ImportOptions.Trees;
 import io.trimfan.core.deployment.ImportOptions.Zeros;
 import io.trimfan.core.feature.Feature;
@@ -34,6 +35,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Imports the JSON model of XGBoost 2 and 3: the boosters gbtree (including random forests), dart and gblinear. */
 final class XgboostImporter {
@@ -86,20 +88,43 @@ final class XgboostImporter {
                     List.of(ImportOptions.of(Trees.BEST), ImportOptions.of(Trees.ALL))));
         }
         TreeEnsemble ensemble = buildEnsemble(catalog);
-        Feature feature = options.zeros() == null ? NullOnlySplits.findFeature(ensemble) : null;
-        if (feature != null) {
+        String zeroAmbiguity = options.zeros() == null ? describeZeroAmbiguity(ensemble) : null;
+        if (zeroAmbiguity != null) {
             ambiguities.add(new Ambiguity(
-                    ("a split separates only missing values of feature '%s', which is not nullable. Either training read 0"
-                                    + " as missing, as with a sparse matrix, or its data had other missing values")
-                            .formatted(feature.name()),
-                    List.of(ImportOptions.of(Zeros.MISSING), ImportOptions.of(Zeros.VALUE))));
+                    zeroAmbiguity, List.of(ImportOptions.of(Zeros.MISSING), ImportOptions.of(Zeros.VALUE))));
         }
         ambiguities.addAll(columns.listAmbiguities(inputIndexByColumn.keySet(), categoricalColumns, catalog));
         return ambiguities;
     }
 
-    ImmutableSetMultimap<String, List<String>> getStringLists() {
-        return columns.getStringLists();
+    /** Returns why training may have read 0 as missing, or null. The file records neither the matrix type nor {@code missing=}. */
+    private @Nullable String describeZeroAmbiguity(TreeEnsemble ensemble) {
+        DefaultDirections directions = new DefaultDirections(ensemble);
+        Feature feature = NullOnlySplits.findFeature(ensemble);
+        String evidence = "a split separates only missing values";
+        if (feature == null) {
+            feature = directions.findNonNullableFeatureWithMissingValues();
+            evidence = "splits have learned a direction for missing values";
+        }
+        if (feature != null) {
+            return ("%s of feature '%s', which is not nullable. Either training read 0 as missing, as with a sparse"
+                            + " matrix, or its data had other missing values")
+                    .formatted(evidence, feature.name());
+        }
+        // A data frame, which is never sparse to XGBoost, gives its columns types other than "q".
+        boolean isFromDataFrame =
+                !learner.featureTypes().isEmpty() && !learner.featureTypes().contains("q");
+        Feature sensitiveFeature = directions.findZeroSensitiveFeature();
+        return isFromDataFrame || sensitiveFeature == null || directions.excludesMissingValues()
+                ? null
+                : ("the model was trained on a matrix, and the file does not show of which kind. A 0 of feature '%s'"
+                                + " is missing in a sparse matrix, and a value in a dense array")
+                        .formatted(sensitiveFeature.name());
+    }
+
+    StringCategories getStringCategories() {
+        ImmutableSetMultimap<String, List<String>> lists = columns.getStringLists();
+        return new StringCategories(lists, lists, options.storedCategories() == StoredCategories.VALUES);
     }
 
     /** May be called once. */

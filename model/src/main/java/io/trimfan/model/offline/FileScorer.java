@@ -7,6 +7,8 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.model.Model;
 import io.trimfan.model.ReferenceScorer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,11 +19,15 @@ public final class FileScorer {
 
     /** Returns one score per row. A row that a cluster would list as unscored has a non-finite score. */
     public static float[] scoreFile(Model model, Catalog catalog, Path rowsFile) throws IOException {
+        return scoreContent(model, catalog, rowsFile, Files.newInputStream(rowsFile));
+    }
+
+    static float[] scoreContent(Model model, Catalog catalog, Path rowsFile, InputStream content) throws IOException {
         Signature signature = model.getSignature();
         List<String> featureNames =
                 signature.getFeatures().stream().map(Feature::name).toList();
         List<Float> scores = new ArrayList<>();
-        InputRows.forEachRow(rowsFile, catalog, signature, row -> {
+        InputRows.forEachRow(rowsFile, content, catalog, signature, row -> {
             boolean isComplete = row.keySet().containsAll(featureNames);
             scores.add(isComplete ? ReferenceScorer.scoreRow(model, row) : Float.NaN);
         });

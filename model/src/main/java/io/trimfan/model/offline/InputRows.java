@@ -30,10 +30,12 @@ import java.util.zip.GZIPInputStream;
 
 /**
  * Reads model inputs from JSON Lines, which may be gzipped: one object per candidate, with features of any scope and an optional {@code id}.
- * An omitted nullable feature is null, unless the row lists it under {@code _absent}, as a root's debug output does.
+ * An omitted nullable feature is null, unless the row lists it under {@code _absent}, as a root's debug output does,
+ * or is a line of the feature log.
  */
 public final class InputRows {
     private static final String ABSENT_KEY = "_absent";
+    private static final String REQUEST_ID_KEY = "_request_id";
     // Python writes a missing value as a bare NaN, which is null in a nullable scalar.
     private static final ObjectReader READER = Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
@@ -43,7 +45,18 @@ public final class InputRows {
     public static void forEachRow(
             Path file, Catalog catalog, Signature signature, Consumer<Map<String, FeatureValue>> consumer)
             throws IOException {
-        try (JsonParser parser = READER.createParser(openInput(file))) {
+        forEachRow(file, Files.newInputStream(file), catalog, signature, consumer);
+    }
+
+    /** Like the other overload, for the {@code content} of {@code file}, which it closes. */
+    static void forEachRow(
+            Path file,
+            InputStream content,
+            Catalog catalog,
+            Signature signature,
+            Consumer<Map<String, FeatureValue>> consumer)
+            throws IOException {
+        try (JsonParser parser = READER.createParser(openInput(content))) {
             try {
                 while (parser.nextToken() != null) {
                     consumer.accept(readRow(parser, catalog, signature));
@@ -58,8 +71,8 @@ public final class InputRows {
         }
     }
 
-    private static InputStream openInput(Path file) throws IOException {
-        InputStream input = new BufferedInputStream(Files.newInputStream(file));
+    private static InputStream openInput(InputStream content) throws IOException {
+        InputStream input = new BufferedInputStream(content);
         try {
             input.mark(2);
             boolean isGzip = (input.read() | (input.read() << 8)) == GZIPInputStream.GZIP_MAGIC;
@@ -79,6 +92,7 @@ public final class InputRows {
         Map<String, FeatureValue> values = new HashMap<>();
         Set<String> absentNames = Set.of();
         String unknownKey = null;
+        boolean isLogged = false;
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
             parser.nextToken();
             Feature feature = catalog.findFeature(key);
@@ -87,9 +101,13 @@ public final class InputRows {
             } else if (key.equals(ABSENT_KEY)) {
                 absentNames = readNames(parser);
             } else {
+                isLogged |= key.equals(REQUEST_ID_KEY);
                 unknownKey = key.equals("id") ? unknownKey : key;
                 parser.skipChildren();
             }
+        }
+        if (isLogged) {
+            return values; // The feature log writes every null, so an omitted feature did not exist yet.
         }
         for (Feature feature : signature.getFeatures()) {
             if (values.containsKey(feature.name()) || absentNames.contains(feature.name())) {

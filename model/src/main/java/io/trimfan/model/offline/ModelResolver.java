@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class ModelResolver {
     /** Compares a model with the predictions of its training pipeline. */
     public interface Verifier {
-        /** Returns the number of rows verified, or throws {@link TrimfanException}. */
+        /** Returns the number of rows verified. Throws {@link Code#FAILED_PRECONDITION} if the scores differ. */
         int verifyModel(Model model) throws IOException;
     }
 
@@ -85,7 +85,7 @@ public final class ModelResolver {
         if (resolution == null
                 && ModelFormat.detectFormat(artifact).isXgboost()
                 && candidates.getFirst().zeros() == null) {
-            // A sparse matrix of real numbers leaves no evidence in the file.
+            // A data frame with missing=0 may leave no evidence in the file.
             List<ImportOptions> sparseCandidates = candidates.stream()
                     .map(candidate -> candidate.mergeWith(ImportOptions.of(Zeros.MISSING)))
                     .toList();
@@ -112,14 +112,19 @@ public final class ModelResolver {
         Model firstModel = null;
         int rowCount = 0;
         for (ImportOptions candidate : candidates) {
+            Model model = null;
             try {
-                Model model = importModel(candidate);
+                model = importModel(candidate);
                 if (!model.equals(firstModel)) {
                     rowCount = verifier.verifyModel(model);
                     verified.add(candidate);
                     firstModel = requireNonNullElse(firstModel, model);
                 }
             } catch (TrimfanException e) {
+                // Rows that cannot be scored are no evidence against an alternative.
+                if (model != null && e.getCode() != Code.FAILED_PRECONDITION) {
+                    throw e;
+                }
                 failures.add(e);
             }
         }

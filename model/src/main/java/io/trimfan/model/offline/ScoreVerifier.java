@@ -12,6 +12,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.model.Link;
 import io.trimfan.model.Model;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,22 +26,31 @@ import java.util.stream.IntStream;
  * the model file, such as a feature stored in a narrower type, other category codes or another missing value.
  */
 public final class ScoreVerifier {
-    private ScoreVerifier() {}
+    private final Path rowsFile;
+    private final Path expectedFile;
+    private final byte[] rows;
+    private final double[] expected;
+
+    /** Reads both files once, since they may be pipes. */
+    public ScoreVerifier(Path rowsFile, Path expectedFile) throws IOException {
+        this.rowsFile = rowsFile;
+        this.expectedFile = expectedFile;
+        expected = readExpectedScores(expectedFile);
+        rows = Files.readAllBytes(rowsFile);
+    }
 
     /**
      * Returns the number of rows verified.
      *
      * @param tolerance relative to the larger of a row's expected magnitude and the mean expected magnitude, because
      *     a sum that cancels to nearly zero keeps the rounding error of its terms
-     * @throws TrimfanException if any score differs, or there is nothing to compare
+     * @throws TrimfanException with {@code FAILED_PRECONDITION} if any score differs, and with another code if the input is invalid
      */
-    public static int verifyScores(Model model, Catalog catalog, Path rowsFile, Path expectedFile, double tolerance)
-            throws IOException {
+    public int verifyScores(Model model, Catalog catalog, double tolerance) throws IOException {
         if (Double.isNaN(tolerance) || tolerance < 0 || tolerance >= 1) {
             throw invalidArgument("tolerance is %s, expected a value in [0, 1)", tolerance);
         }
-        double[] expected = readExpectedScores(expectedFile);
-        float[] actual = FileScorer.scoreFile(model, catalog, rowsFile);
+        float[] actual = scoreRows(model, catalog);
         if (actual.length != expected.length || actual.length == 0) {
             throw invalidArgument(
                     "%s has %d rows and %s has %d scores, expected equal counts of at least 1",
@@ -50,9 +60,8 @@ public final class ScoreVerifier {
         if (mismatches.length == 0) {
             return actual.length;
         }
-        float[] rawScores = FileScorer.scoreFile(model.withLink(Link.IDENTITY), catalog, rowsFile);
-        boolean expectedAreRaw =
-                rawScores.length == expected.length && findMismatches(rawScores, expected, tolerance).length == 0;
+        float[] rawScores = scoreRows(model.withLink(Link.IDENTITY), catalog);
+        boolean expectedAreRaw = findMismatches(rawScores, expected, tolerance).length == 0;
         throw new TrimfanException(
                 Code.FAILED_PRECONDITION,
                 "verification failed: %d of %d scores differ from %s; the first is row %d: expected %s, got %s. %s",
@@ -66,6 +75,10 @@ public final class ScoreVerifier {
                         ? "The expected scores are raw margins; export predictions instead."
                         : "Check that feature types, category codes and missing values are those of training."
                                 + " For LightGBM, --category-columns names the columns of dtype 'category'.");
+    }
+
+    private float[] scoreRows(Model model, Catalog catalog) throws IOException {
+        return FileScorer.scoreContent(model, catalog, rowsFile, new ByteArrayInputStream(rows));
     }
 
     private static int[] findMismatches(float[] actual, double[] expected, double tolerance) {

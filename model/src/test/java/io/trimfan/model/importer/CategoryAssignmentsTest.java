@@ -60,12 +60,13 @@ class CategoryAssignmentsTest {
     private static List<List<String>> listAssignments(
             List<List<JsonNode>> lists, List<ValueType> types, Set<Integer> readColumns) {
         List<LightGbmColumn> columns = IntStream.range(0, types.size())
-                .mapToObj(i -> new LightGbmColumn(i, "c" + i, LightGbmColumn.Kind.CATEGORICAL, 0, 1))
+                .mapToObj(i -> new LightGbmColumn(i, "c" + i, LightGbmColumn.Kind.CATEGORICAL, 1))
                 .toList();
         Catalog catalog = Catalog.of(columns.stream()
                 .map(column -> Feature.of(column.name(), Scope.CANDIDATE, types.get(column.index())))
                 .toList());
-        return new CategoryAssignments(lists, columns, catalog, readColumns).listAssignments((_, _) -> true);
+        return new CategoryAssignments(lists, columns, catalog, readColumns, /* storesCodes= */ false)
+                .listAssignments((_, _) -> true);
     }
 
     private static Set<List<String>> searchExhaustively(

@@ -165,8 +165,39 @@ class LightGbmImporterTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"[0:2] none", "[0:1] -1:0:1:2", "-1:0:1:2 -1:0:1", "-1:0:1:2 none"})
+    void listThatFitsTwoColumnsOfAnyKindRequiresDecision(String featureInfos) {
+        assertNewFileRefused(
+                MODEL.replace("null", "[[7, 8, 9]]").replace("[0:1] [0:1]", featureInfos),
+                "--category-columns=ctr or --category-columns=-");
+    }
+
+    @Test
+    void columnWithFractionalThresholdHasNoList() {
+        String model = MODEL.replace("threshold=0.5", "threshold=0.37");
+        assertThat(resolveText(model.replace("null", "[[7, 8]]"))).isEqualTo(importText(model));
+    }
+
+    @Test
+    void namedCategoricalColumnWithoutListsRequiresDecision() {
+        assertNewFileRefused(MODEL.replace("[0:1] [0:1]", "-1:0:1 [0:1]"), "Pass --stored-categories=codes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"True\", \"False\"", "\".5\", \".25\"", "\"1e3\", \"other\""})
+    void stringsThatAreStoredAsNumbersAreNotReadAsCodes(String categories) {
+        String text = MODEL.replace("[0:1] [0:1]", "[0:1] [0:9]").replace(":null", ":[[" + categories + "]]");
+        assertNewFileRefused(text, "Store them in a string feature");
+        assertThatThrownBy(() -> new ModelResolver(
+                        text.getBytes(UTF_8), CATALOG, ImportOptions.of(ImportOptions.StoredCategories.VALUES)))
+                .hasMessageContaining("values does not apply");
+        assertThat(resolveText(text.replace(categories, "\"False\", \"True\""))).isEqualTo(importText(MODEL));
+    }
+
+    /** Returns the encoding in a version that was published without options. */
     private static InputEncoding importEncoding(String model) {
-        return ((TreeEnsemble) resolveText(model)).inputs().getFirst().encoding();
+        return ((TreeEnsemble) importText(model)).inputs().getFirst().encoding();
     }
 
     @Test

@@ -80,7 +80,7 @@ class ModelFuzzTest {
                 new RandomValues(seed, 0.2)
                         .generateRows(model.getSignature(), 3)
                         .forEach(row -> ReferenceScorer.scoreRow(model, row));
-                ModelImporter.readStringCategories(content);
+                ModelImporter.readStringCategories(content, catalog, ImportOptions.DEFAULT);
                 ModelImporter.listAmbiguities(content, catalog, ImportOptions.DEFAULT);
             } catch (TrimfanException _) {
                 refusalCount++;

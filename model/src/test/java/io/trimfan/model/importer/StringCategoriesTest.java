@@ -64,6 +64,7 @@ class StringCategoriesTest {
         "4, crêpe paella salad soup, --intact-categories",
         "4, Berlin Bonn Hamburg München, --intact-categories",
         "4, soup crêpe salad paella, --intact-categories",
+        "2, crêpeA saladC paellaB, --intact-categories",
         "2, crêpeA paellaB saladC soupD, --intact-categories"
     })
     void refusesListWhoseOffsetsCountCharacters(int minorVersion, String words, String expectedMessage)

@@ -7,6 +7,7 @@ import static io.trimfan.model.importer.ImportAssertions.assertRefused;
 import static io.trimfan.model.importer.ImportAssertions.importText;
 import static io.trimfan.model.importer.ImportAssertions.resolveText;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.Catalog;
@@ -18,6 +19,9 @@ import io.trimfan.model.Model;
 import io.trimfan.model.ReferenceScorer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +39,41 @@ class XgboostImporterTest {
     @Test
     void unreadColumnNeedNotBeInCatalog() {
         assertThat(importText(MODEL).getSignature().getFeatures()).containsExactly(AGE);
+    }
+
+    @Test
+    void matrixModelRequiresDecisionIfZeroAndMissingDiffer() {
+        assertNewFileRefused(MODEL, "Pass --zeros=missing or --zeros=value");
+        String equalReadings = MODEL.replace("[0,1,1]", "[1,1,1]");
+        assertThat(resolveText(equalReadings)).isEqualTo(importText(equalReadings));
+        assertThat(resolveText(addFrameTypes(MODEL))).isEqualTo(importText(MODEL));
+    }
+
+    @Test
+    void manySplitsWithOneDefaultDirectionExcludeSparseMatrix() {
+        String model = repeatTree(1000, index -> index + ".25", _ -> 0);
+        assertThat(resolveText(model)).isEqualTo(importText(model));
+        assertNewFileRefused(repeatTree(999, index -> index + ".25", _ -> 0), "--zeros=missing");
+        assertNewFileRefused(repeatTree(1000, _ -> "0.74001", _ -> 0), "--zeros=missing");
+    }
+
+    @Test
+    void learnedDirectionOfNonNullableFeatureRequiresDecision() {
+        assertNewFileRefused(addFrameTypes(repeatTree(2, _ -> "7.5", index -> index)), "'age', which is not nullable");
+    }
+
+    private static String addFrameTypes(String model) {
+        return model.replace("\"feature_names\"", "\"feature_types\":[\"int\",\"int\"],\"feature_names\"");
+    }
+
+    private static String repeatTree(int count, IntFunction<String> threshold, IntUnaryOperator defaultLeft) {
+        String tree = MODEL.substring(MODEL.indexOf("{\"left_children"), MODEL.indexOf("]}},"));
+        return MODEL.replace(
+                tree,
+                IntStream.range(0, count)
+                        .mapToObj(index -> tree.replace("7.5", threshold.apply(index))
+                                .replace("[0,1,1]", "[%d,1,1]".formatted(defaultLeft.applyAsInt(index))))
+                        .collect(joining(",")));
     }
 
     @Test
@@ -67,14 +106,14 @@ class XgboostImporterTest {
                 .replace("[0,0,0]", "[]");
         for (String model : List.of(aboveMax, belowMin, infinite, repeated)) {
             assertNewFileRefused(model, "only missing values of feature 'age'");
-            String nullableModel = model.replace("\"age\"", "\"ctr\"");
+            String nullableModel = addFrameTypes(model).replace("\"age\"", "\"ctr\"");
             assertThat(resolveText(nullableModel)).isEqualTo(importText(nullableModel));
         }
     }
 
     @Test
     void bestIterationThatDropsNoTreeNeedsNoDecision() {
-        assertThat(resolveText(MODEL.replace("{}", "{\"best_iteration\":\"0\"}")))
+        assertThat(resolveText(addFrameTypes(MODEL).replace("{}", "{\"best_iteration\":\"0\"}")))
                 .isEqualTo(importText(MODEL));
     }
 

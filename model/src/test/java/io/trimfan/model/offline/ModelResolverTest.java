@@ -3,6 +3,7 @@ package io.trimfan.model.offline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ImportOptions.Trees;
 import io.trimfan.core.deployment.ImportOptions.Zeros;
@@ -10,6 +11,7 @@ import io.trimfan.model.Model;
 import io.trimfan.model.offline.ModelResolver.Resolution;
 import io.trimfan.model.testing.ModelFixture;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +30,9 @@ class ModelResolverTest {
             category-lists/xgb-polars-dish           | Pass --intact-categories
             ambiguous/xgb-sparse-flags               | feature 'is_friend', which is not nullable
             ambiguous/xgb-sparse-counts              | Pass --zeros=missing or --zeros=value
+            ambiguous/xgb-sparse-reals               | Pass --zeros=missing or --zeros=value
+            public-data/xgb-unnamed-deep             | Pass --zeros=missing or --zeros=value
+            category-lists/xgb-polars-town           | Pass --intact-categories
             ambiguous/xgb-sparse-counts-exact        | Pass --zeros=missing or --zeros=value
             ambiguous/lgb-list-of-numeric-column     | Pass --category-columns=tier or --category-columns=position
             ambiguous/lgb-list-of-categorical-column | Pass --category-columns=position or --category-columns=tier
@@ -69,6 +74,19 @@ class ModelResolverTest {
     }
 
     @Test
+    void invalidRowsEliminateNoAlternative() throws IOException {
+        ModelResolver resolver = createResolver(CONTINUED, ImportOptions.DEFAULT);
+        AtomicInteger callCount = new AtomicInteger();
+        assertThatThrownBy(() -> resolver.resolveModel(_ -> {
+                    if (callCount.getAndIncrement() > 0) {
+                        throw TrimfanException.invalidArgument("there are 0 rows");
+                    }
+                    return 1;
+                }))
+                .hasMessage("there are 0 rows");
+    }
+
+    @Test
     void reportsEachAlternativeThatFailsVerification() {
         assertThatThrownBy(() -> resolveByVerification(CONTINUED, ModelFixture.of("ambiguous/xgb-sparse-flags")))
                 .hasMessageContainingAll("--trees=best: verification failed", "--trees=all: verification failed");
@@ -94,11 +112,11 @@ class ModelResolverTest {
 
     private static Resolution resolveByVerification(ModelFixture fixture, ModelFixture expectedScores)
             throws IOException {
-        return createResolver(fixture, ImportOptions.DEFAULT).resolveModel(createVerifier(expectedScores));
+        return createResolver(fixture, fixture.readUnverifiableOptions()).resolveModel(createVerifier(expectedScores));
     }
 
-    private static ModelResolver.Verifier createVerifier(ModelFixture fixture) {
-        return model -> ScoreVerifier.verifyScores(
-                model, fixture.readCatalog(), fixture.getRowsFile(), fixture.getExpectedFile(), 1e-6);
+    private static ModelResolver.Verifier createVerifier(ModelFixture fixture) throws IOException {
+        ScoreVerifier verifier = new ScoreVerifier(fixture.getRowsFile(), fixture.getExpectedFile());
+        return model -> verifier.verifyScores(model, fixture.readCatalog(), 1e-6);
     }
 }

@@ -47,6 +47,15 @@ class OfflineScoringTest {
                 """)).isEqualTo(new float[] {1.5f, 3, 3, 3, Float.NaN});
     }
 
+    @Test
+    void featureThatLoggedRowOmitsIsAbsent() throws IOException {
+        assertThat(scoreRows("""
+                {"_request_id":"a","hour":5,"_scores":[]}
+                {"_request_id":"b","ctr":1,"_scores":[]}
+                {"_request_id":"c","hour":5,"ctr":null,"_scores":[]}
+                """)).isEqualTo(new float[] {Float.NaN, Float.NaN, 3});
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"ctr":1}                  | omits feature 'hour'
@@ -98,7 +107,12 @@ class OfflineScoringTest {
 
     private int verifyScores(String expected) throws IOException {
         Path rowsFile = writeFile("rows.jsonl", "{\"hour\":2}\n{\"hour\":3}\n");
-        return ScoreVerifier.verifyScores(MODEL, CATALOG, rowsFile, writeFile("expected", expected), 1e-6);
+        Path expectedFile = writeFile("expected", expected);
+        ScoreVerifier verifier = new ScoreVerifier(rowsFile, expectedFile);
+        // Like pipes, the files cannot be read again.
+        Files.delete(rowsFile);
+        Files.delete(expectedFile);
+        return verifier.verifyScores(MODEL, CATALOG, 1e-6);
     }
 
     private Path writeFile(String name, String content) throws IOException {

@@ -89,6 +89,11 @@ public record ModelFixture(Path directory) {
         return options == null ? ImportOptions.DEFAULT : Json.MAPPER.treeToValue(options, ImportOptions.class);
     }
 
+    /** Returns the options that verification cannot select: a hinge's predictions are too coarse to tell them apart. */
+    public ImportOptions readUnverifiableOptions() throws IOException {
+        return toString().endsWith("binary-hinge") ? readOptions() : ImportOptions.DEFAULT;
+    }
+
     public List<Map<String, FeatureValue>> readRows() throws IOException {
         Catalog catalog = readCatalog();
         List<Map<String, FeatureValue>> rows = new ArrayList<>();

@@ -71,13 +71,7 @@ public final class ModelAdmin {
 
     /** Returns the options that were selected for a version, including those that equal the default. */
     public ImportOptions getDecisions(String model, String version) {
-        return session.runTransaction(transaction -> {
-            ModelManifest manifest = transaction.getManifest(model, version);
-            return transaction.findVerifications(List.of(manifest)).stream()
-                    .map(VerificationRecord::decisions)
-                    .findFirst()
-                    .orElse(manifest.resolveImportOptions());
-        });
+        return session.runTransaction(transaction -> transaction.getDecisions(model, version));
     }
 
     /** Returns the records of those {@code manifests} that have one. */

@@ -8,6 +8,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
@@ -113,6 +114,15 @@ public sealed class RecordReader permits Transaction {
                 BlobStore.readBlob(znodes, blobs.content()),
                 readSignature(blobs),
                 manifest.resolveImportOptions());
+    }
+
+    /** Returns the options that the user or verification selected for a version. */
+    public ImportOptions getDecisions(String model, String version) {
+        ModelManifest manifest = getManifest(model, version);
+        return findVerifications(List.of(manifest)).stream()
+                .map(VerificationRecord::decisions)
+                .findFirst()
+                .orElse(manifest.resolveImportOptions());
     }
 
     /** Returns the records of those {@code manifests} that have one. */

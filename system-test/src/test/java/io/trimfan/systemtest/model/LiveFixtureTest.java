@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Floats;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.testing.ModelFixture;
 import io.trimfan.systemtest.Cli;
 import io.trimfan.systemtest.TestCluster;
@@ -94,7 +95,7 @@ class LiveFixtureTest {
         Path rowsFile = Files.writeString(
                 directory.resolve("rows"), dataSet.renameFeatures(Files.readString(fixture.getRowsFile())));
 
-        cluster.runCommand(
+        List<Object> arguments = new ArrayList<>(List.of(
                 "model",
                 "publish",
                 "fixture",
@@ -103,7 +104,10 @@ class LiveFixtureTest {
                 version,
                 "--verify",
                 rowsFile,
-                fixture.getExpectedFile());
+                fixture.getExpectedFile()));
+        arguments.addAll(toFlags(fixture.readUnverifiableOptions()));
+        cluster.runCommand(arguments.toArray());
+
         JsonNode scores = deployAndScore(version, dataSet.candidateIds(), /* debug= */ false)
                 .at("/results/0/scores");
 
@@ -202,10 +206,12 @@ class LiveFixtureTest {
         List<Object> arguments = new ArrayList<>(
                 List.of("model", command, fixture.getModelFile(), "--catalog", fixture.getCatalogFile(), "--json"));
         arguments.addAll(List.of(flags));
-        arguments.addAll(Splitter.on(' ')
-                .omitEmptyStrings()
-                .splitToList(fixture.readOptions().toString()));
+        arguments.addAll(toFlags(fixture.readOptions()));
         return Cli.runCommand(arguments.toArray()).assertSuccess().parseJson();
+    }
+
+    private static List<String> toFlags(ImportOptions options) {
+        return Splitter.on(' ').omitEmptyStrings().splitToList(options.toString());
     }
 
     private static float[] toFloats(JsonNode scores) {

@@ -1,0 +1,66 @@
+package io.trimfan.model.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.ImportOptions;
+import io.trimfan.core.deployment.ImportOptions.StoredCategories;
+import io.trimfan.model.importer.StringCategories.Conflict;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CategoryConflictTest {
+    /** An ordered category, a categorical column and a constant one. */
+    private static final String MODEL = """
+            tree
+            feature_names=tier media reports
+            feature_infos=[0:3] -1:0:1 none
+            end of trees
+            pandas_categorical:[['new','casual','regular','top'],[MEDIA]]
+            """;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "-,-", "tier,media"})
+    void changedCodeIsFoundWithOrWithoutDecision(String columns) {
+        ImportOptions options = columns.isEmpty()
+                ? ImportOptions.DEFAULT
+                : ImportOptions.ofCategoryColumns(List.of(columns.split(",", -1)));
+        StringCategories original = readCategories("'photo','video'", options);
+
+        assertThat(readCategories("'carousel','photo','video'", options).findConflict("media", original))
+                .isEqualTo(new Conflict(List.of("carousel", "photo", "video"), List.of("photo", "video"), 0));
+        assertThat(readCategories("'photo','video','carousel'", options).findConflict("media", original))
+                .isNull();
+    }
+
+    @Test
+    void unrelatedListsConflictOnlyInColumnThatIsKnownToHaveThem() {
+        assertThat(readCategories("'ios','web'", ImportOptions.DEFAULT)
+                        .findConflict("media", readCategories("'photo','video'", ImportOptions.DEFAULT)))
+                .isNull();
+        ImportOptions options = ImportOptions.ofCategoryColumns(List.of("tier", "media"));
+        assertThat(readCategories("'ios','web'", options)
+                        .findConflict("media", readCategories("'photo','video'", options)))
+                .isNotNull();
+    }
+
+    @Test
+    void storedValuesConflictOnlyWithStoredCodes() {
+        ImportOptions values = ImportOptions.of(StoredCategories.VALUES);
+        StringCategories original = readCategories("'10','20'", values);
+
+        assertThat(readCategories("'1','10','20'", values).findConflict("media", original))
+                .isNull();
+        assertThat(readCategories("'10','20'", ImportOptions.of(StoredCategories.CODES))
+                        .findConflict("media", original))
+                .isEqualTo(new Conflict(List.of("10", "20"), List.of("10", "20"), -1));
+    }
+
+    private static StringCategories readCategories(String mediaCategories, ImportOptions options) {
+        return ModelImporter.readStringCategories(
+                MODEL.replace("MEDIA", mediaCategories).replace('\'', '"').getBytes(UTF_8), Catalog.EMPTY, options);
+    }
+}
