@@ -61,13 +61,14 @@ final class Database implements AutoCloseable {
     Database(Path directory, long cacheBytes, Consumer<Throwable> failureListener) throws IOException {
         this.directory = directory;
         this.failureListener = failureListener;
-        // Packed rows hardly compress. Uncompressed blocks are read in place from the page cache, which is cheaper than
-        // a block cache even when that hits. See journal/raft-store.md.
+        // Packed rows hardly compress, and the page cache serves as the block cache. Files are not memory-mapped,
+        // because
+        // RocksDB verifies a filter or index block only once, and would then use whatever the disk returns for it
+        // later.
         try (BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
                 Options options = new Options()) {
             options.setCreateIfMissing(true)
                     .setCompressionType(CompressionType.NO_COMPRESSION)
-                    .setAllowMmapReads(true)
                     .setMaxWriteBufferNumber(3)
                     // Most reads are of rows that no memtable has. This spares them a search of each.
                     .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)

@@ -3,6 +3,7 @@ package io.trimfan.storeserver.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.feature.Scope;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -57,15 +58,46 @@ final class DatabaseTest {
         assertThat(failures).isEmpty();
     }
 
+    private RandomAccessFile openTable() throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("rows"))) {
+            return new RandomAccessFile(
+                    files.filter(file -> file.toString().endsWith(".sst"))
+                            .findAny()
+                            .orElseThrow()
+                            .toFile(),
+                    "rw");
+        }
+    }
+
+    @Test
+    void damageToTheFilterOrTheIndexNeverHidesARow() throws IOException {
+        byte[] original = new byte[32];
+        try (RandomAccessFile table = openTable()) {
+            for (long offset = (long) keys.size() * VALUE_BYTES;
+                    offset + original.length <= table.length();
+                    offset += original.length) {
+                table.seek(offset);
+                table.readFully(original);
+                table.seek(offset);
+                table.write(new byte[original.length]);
+                for (byte[] key : keys) {
+                    try {
+                        assertThat(database.readValue(key))
+                                .as("offset=%d", offset)
+                                .hasSize(VALUE_BYTES);
+                    } catch (TrimfanException e) {
+                        assertThat(e).hasMessageContaining("disk failed");
+                    }
+                }
+                table.seek(offset);
+                table.write(original);
+            }
+        }
+    }
+
     @Test
     void damageAfterOpeningFailsTheRead() throws IOException {
-        try (Stream<Path> files = Files.list(directory.resolve("rows"));
-                RandomAccessFile table = new RandomAccessFile(
-                        files.filter(file -> file.toString().endsWith(".sst"))
-                                .findAny()
-                                .orElseThrow()
-                                .toFile(),
-                        "rw")) {
+        try (RandomAccessFile table = openTable()) {
             table.seek(50 * VALUE_BYTES);
             table.writeLong(-1);
         }
