@@ -8,6 +8,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.config.StoreNodeOptions;
+import io.trimfan.storeserver.raft.AppliedIndexFile;
 import io.trimfan.storeserver.state.SnapshotFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,6 +18,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +32,7 @@ final class DataDirectory implements AutoCloseable {
     /** The version of the directory's layout, and of the keys and values in its database. */
     private static final int FORMAT_VERSION = 1;
 
+    private static final Pattern STORE_ID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final long MAX_RESERVED_BYTES = 1L << 30;
 
     /** The content of {@code identity.json}. The checksum tells a damaged file from another node's or release's. */
@@ -65,11 +69,40 @@ final class DataDirectory implements AutoCloseable {
                         root);
             }
             Document stored = readDocument(identityFile, options);
-            document = stored != null ? stored : writeDocument(identityFile, options, UUID.randomUUID(), List.of());
-            identity = deriveIdentity(options, document);
+            UUID loggedStoreId =
+                    stored == null || stored.founderDiskIds.isEmpty() ? findLoggedStoreId(root.resolve("raft")) : null;
+            if (loggedStoreId == null) {
+                document = stored != null ? stored : writeDocument(identityFile, options, UUID.randomUUID(), List.of());
+                identity = deriveIdentity(options, document);
+            } else {
+                // This disk is not empty, so it must neither create a store nor join another. The file stays as it is.
+                document = createDocument(options, UUID.randomUUID(), List.of());
+                identity = createIdentity(options, loggedStoreId);
+                LOG.warn("{} names no store, so this node is {}, by its log and its options", identityFile, identity);
+            }
         } catch (IOException | RuntimeException e) {
             lockChannel.close();
             throw e;
+        }
+    }
+
+    /** Ratis names the directory of its log after the store's ID. */
+    private static @Nullable UUID findLoggedStoreId(Path raftDirectory) throws IOException {
+        if (!Files.exists(raftDirectory)) {
+            return null;
+        }
+        try (Stream<Path> files = Files.list(raftDirectory)) {
+            List<String> names = files.map(file -> String.valueOf(file.getFileName()))
+                    .filter(STORE_ID.asMatchPredicate())
+                    .toList();
+            if (names.size() > 1) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "%s has the logs of several stores, %s; move all but one away",
+                        raftDirectory,
+                        names);
+            }
+            return names.isEmpty() ? null : UUID.fromString(names.getFirst());
         }
     }
 
@@ -79,7 +112,7 @@ final class DataDirectory implements AutoCloseable {
         }
         JsonNode content = unwrapEnvelope(Files.readAllBytes(file));
         if (content == null) {
-            LOG.warn("{} is damaged, so this node asks the others for its identity", file);
+            LOG.warn("{} is damaged", file);
             return null;
         }
         if (content.path("version").asInt() != FORMAT_VERSION) {
@@ -118,15 +151,19 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private static Document writeDocument(Path file, StoreNodeOptions options, UUID diskId, List<UUID> founderDiskIds)
-            throws IOException {
-        Document written = new Document(
+    private static Document createDocument(StoreNodeOptions options, UUID diskId, List<UUID> founderDiskIds) {
+        return new Document(
                 FORMAT_VERSION,
                 options.self().id(),
                 options.self().shard(),
                 options.founders().size(),
                 diskId,
                 founderDiskIds);
+    }
+
+    private static Document writeDocument(Path file, StoreNodeOptions options, UUID diskId, List<UUID> founderDiskIds)
+            throws IOException {
+        Document written = createDocument(options, diskId, founderDiskIds);
         Path temporaryFile = file.resolveSibling("identity.tmp");
         SnapshotFiles.syncFile(Files.write(temporaryFile, Json.toBytes(Envelope.of(Json.MAPPER.valueToTree(written)))));
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -137,11 +174,16 @@ final class DataDirectory implements AutoCloseable {
     private static @Nullable NodeIdentity deriveIdentity(StoreNodeOptions options, Document document) {
         return document.founderDiskIds.isEmpty()
                 ? null
-                : new NodeIdentity(
-                        UUID.nameUUIDFromBytes(Json.toBytes(document.founderDiskIds)),
-                        options.getShardCount(),
-                        document.shard,
-                        document.nodeId);
+                : createIdentity(
+                        options, StoreJoin.Store.of(document.founderDiskIds).id());
+    }
+
+    private static NodeIdentity createIdentity(StoreNodeOptions options, UUID storeId) {
+        return new NodeIdentity(
+                storeId,
+                options.getShardCount(),
+                options.self().shard(),
+                options.self().id());
     }
 
     /** Returns the random ID that this directory got when it was empty. */
@@ -158,10 +200,13 @@ final class DataDirectory implements AutoCloseable {
         return identity;
     }
 
-    void joinStore(List<UUID> founderDiskIds) throws IOException {
-        Document joined = writeDocument(identityFile, options, getDiskId(), founderDiskIds);
-        document = joined;
-        identity = deriveIdentity(options, joined);
+    void joinStore(StoreJoin.Store store) throws IOException {
+        if (store.founderDiskIds().isEmpty()) {
+            Files.createDirectories(getRaftDirectory().resolve(store.id().toString()));
+        } else {
+            document = writeDocument(identityFile, options, getDiskId(), store.founderDiskIds());
+        }
+        identity = createIdentity(options, store.id());
         LOG.info("This is {}", identity);
     }
 
@@ -184,6 +229,7 @@ final class DataDirectory implements AutoCloseable {
 
     /** Deletes the log and the snapshots atomically, by moving them among the temporary files first. */
     void discardReplica() throws IOException {
+        AppliedIndexFile.resetIndex(getRaftDirectory());
         FileUtils.deleteFully(getRowsDirectory());
         if (Files.exists(getRaftDirectory())) {
             Files.move(getRaftDirectory(), getRowsDirectory());

@@ -2,12 +2,15 @@ package io.trimfan.storeserver;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerClient;
+import io.trimfan.storeserver.raft.AppliedIndexFile;
 import io.trimfan.storeserver.raft.PeerMonitor;
 import io.trimfan.storeserver.raft.PeerState;
 import io.trimfan.storeserver.raft.RaftReplica;
@@ -16,9 +19,7 @@ import io.trimfan.storeserver.raft.ShardClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node's replica running, on its own thread. It joins the store, opens the replica, polls the other nodes, and
- * reopens the replica after a failure. A replica that keeps failing is deleted and copied from the leader, but only
+ * reopens the replica after a failure. A replica that is damaged is deleted and copied from the leader, but only
  * while the other voters have a leader without it.
  */
 final class ReplicaSupervisor implements AutoCloseable {
@@ -57,7 +58,14 @@ final class ReplicaSupervisor implements AutoCloseable {
     private volatile @Nullable String failure;
 
     private volatile boolean overridden;
+
+    /** Counts only the failures that indicate damage. */
     private int failureCount;
+
+    /** Whether the last failure was a log that is too short, of which an override keeps the intact part. */
+    private boolean lacksAppliedEntries;
+
+    private @Nullable String loggedFailure;
     private long lastTransitionNanos;
 
     ReplicaSupervisor(
@@ -93,12 +101,16 @@ final class ReplicaSupervisor implements AutoCloseable {
     private void runStep() throws IOException {
         NodeIdentity identity = directory.findIdentity();
         if (identity == null) {
-            List<UUID> store = StoreJoin.selectStore(
+            StoreJoin.Store store = StoreJoin.selectStore(
                     options, directory.getDiskId(), monitor.fetchAllStates(getPeerState()), overridden);
             if (store != null) {
                 directory.joinStore(store);
             }
             return;
+        }
+        if (directory.getFounderDiskIds().isEmpty()
+                && !monitor.getFounderDiskIds().isEmpty()) {
+            directory.joinStore(StoreJoin.Store.of(monitor.getFounderDiskIds()));
         }
         if (replica == null && (failure == null || System.nanoTime() - lastTransitionNanos > REOPEN_DELAY.toNanos())) {
             openReplica(identity);
@@ -116,6 +128,10 @@ final class ReplicaSupervisor implements AutoCloseable {
             failure =
                     "the disk has %d free bytes, expected at least %d".formatted(freeBytes.getAsLong(), MIN_FREE_BYTES);
             return;
+        }
+        if (overridden && lacksAppliedEntries) {
+            AppliedIndexFile.resetIndex(directory.getRaftDirectory());
+            failureCount = 0;
         }
         if (failureCount >= FAILURES_BEFORE_DISCARD
                 && (overridden || monitor.hasConfirmedLeaderSince(lastTransitionNanos))) {
@@ -137,12 +153,18 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     private void handleFailure(Exception cause) {
+        if (Throwables.getRootCause(cause) instanceof OutOfMemoryError error) {
+            // Only a new process has its direct memory and threads back.
+            throw error;
+        }
         String description = "the replica failed: " + Throwables.getRootCause(cause);
-        LOG.error("Restarting, because {}", description, failureCount < FAILURES_BEFORE_DISCARD ? cause : null);
+        LOG.error("Restarting, because {}", description, description.equals(loggedFailure) ? null : cause);
+        loggedFailure = description;
         RaftReplica failed = replica;
         boolean wasStable = failed != null && System.nanoTime() - lastTransitionNanos > STABLE_TIME.toNanos();
         int earlierCount = wasStable ? 0 : failureCount;
-        failureCount = isDiskFull() ? earlierCount : earlierCount + 1;
+        failureCount = !isDiskFull() && ReplicaFailures.indicatesDamage(cause, failed != null) ? earlierCount + 1 : 0;
+        lacksAppliedEntries = cause instanceof TrimfanException known && known.getCode() == Code.DATA_LOSS;
         replica = null;
         failure = description;
         events.replicaRestarts().increment();

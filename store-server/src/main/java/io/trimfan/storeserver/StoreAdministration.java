@@ -7,7 +7,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.node.Credentials;
-import io.trimfan.node.Role;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
@@ -172,7 +171,7 @@ public final class StoreAdministration {
             throw new TrimfanException(Code.UNAVAILABLE, "node %d: %s", node.member.id(), node.error);
         }
         UUID storeId = status.storeId();
-        try (PeerClient client = new PeerClient(credentials, Role.ADMIN)) {
+        try (PeerClient client = new PeerClient(credentials)) {
             client.call(
                     node.member,
                     storeId == null

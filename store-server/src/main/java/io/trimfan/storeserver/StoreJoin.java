@@ -1,12 +1,15 @@
 package io.trimfan.storeserver;
 
+import static java.util.Objects.requireNonNull;
+
+import io.trimfan.core.Json;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.raft.PeerState;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +20,29 @@ import org.jspecify.annotations.Nullable;
  * agree without a coordinator, and a disk that was emptied later never starts a second store or an empty shard.
  */
 final class StoreJoin {
+    /**
+     * A store to join.
+     *
+     * @param founderDiskIds empty if the nodes that responded have lost their {@code identity.json}
+     */
+    record Store(UUID id, List<UUID> founderDiskIds) {
+        static Store of(List<UUID> founderDiskIds) {
+            return new Store(UUID.nameUUIDFromBytes(Json.toBytes(founderDiskIds)), founderDiskIds);
+        }
+    }
+
     private StoreJoin() {}
 
     /**
-     * Returns the founders' disk IDs of the store to join, or null to wait.
+     * Returns the store to join, or null to wait.
      *
      * @param states the responses of the founders and of the voters that they name, and this node's own state
      * @param overridden whether the operator accepts the word of a single node
      */
-    static @Nullable List<UUID> selectStore(
+    static @Nullable Store selectStore(
             StoreNodeOptions options, UUID diskId, Collection<PeerState> states, boolean overridden) {
         List<PeerState> joined = states.stream()
-                .filter(state -> !state.founderDiskIds().isEmpty())
+                .filter(state -> state.status().storeId() != null)
                 .toList();
         if (joined.isEmpty()) {
             List<PeerState> founders = states.stream()
@@ -39,20 +53,28 @@ final class StoreJoin {
                     .map(state -> state.status().nodeId())
                     .toList()
                     .equals(options.founders().stream().map(StoreMember::id).toList());
-            return isComplete ? founders.stream().map(PeerState::diskId).toList() : null;
+            return isComplete
+                    ? Store.of(founders.stream().map(PeerState::diskId).toList())
+                    : null;
         }
         for (PeerState state : joined) {
             if (state.founderDiskIds().contains(diskId)) {
-                return state.founderDiskIds();
+                return Store.of(state.founderDiskIds());
             }
         }
         // One node might be another store's that has taken an address, or the last of a shard that has lost writes.
-        List<List<UUID>> stores = joined.stream()
+        List<Store> stores = joined.stream()
                 .filter(state -> state.status().shard() == options.self().shard()
-                        && state.founderDiskIds().size() == options.founders().size())
-                .map(PeerState::founderDiskIds)
+                        && state.status().shardCount() == options.getShardCount()
+                        && (state.founderDiskIds().isEmpty()
+                                || state.founderDiskIds().size()
+                                        == options.founders().size()))
+                .map(state -> new Store(requireNonNull(state.status().storeId()), state.founderDiskIds()))
                 .toList();
         int requiredCount = overridden ? 1 : Math.min(2, options.founders().size());
-        return stores.size() >= requiredCount && Set.copyOf(stores).size() == 1 ? stores.getFirst() : null;
+        return stores.size() >= requiredCount
+                        && stores.stream().map(Store::id).distinct().count() == 1
+                ? Collections.max(stores, Comparator.comparingInt(store -> store.founderDiskIds.size()))
+                : null;
     }
 }

@@ -9,7 +9,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.core.Json;
 import io.trimfan.node.AdminServer;
 import io.trimfan.node.Metrics;
-import io.trimfan.node.Role;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.config.StoreNodeOptions;
@@ -17,6 +16,7 @@ import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.peer.PeerMethod;
 import io.trimfan.storeserver.peer.PeerServer;
 import io.trimfan.storeserver.raft.ReplicaEvents;
+import io.trimfan.storeserver.state.RocksRuntime;
 import io.trimfan.storeserver.state.ShardReplica;
 import io.trimfan.storeserver.wire.StoreServer;
 import java.io.IOException;
@@ -43,13 +43,14 @@ public final class StoreNode implements AutoCloseable {
     StoreNode(StoreNodeOptions options, ToLongFunction<DataDirectory> freeBytes, LongSupplier wallClock)
             throws IOException {
         try {
+            RocksRuntime.initializeOnce();
             StoreMember self = options.self();
             PrometheusMeterRegistry registry = Metrics.createRegistry();
             Tags tags = Tags.of("shard", Integer.toString(self.shard()));
             events = ReplicaEvents.register(registry, tags);
             DataDirectory directory = new DataDirectory(options);
             resources.register(directory::close);
-            PeerClient peers = new PeerClient(options.credentials(), Role.NODE);
+            PeerClient peers = new PeerClient(options.credentials());
             resources.register(peers::close);
             supervisor = new ReplicaSupervisor(
                     options, directory, () -> freeBytes.applyAsLong(directory), wallClock, peers, events);
@@ -92,6 +93,11 @@ public final class StoreNode implements AutoCloseable {
         @Override
         public @Nullable NodeIdentity findIdentity() {
             return replica.findIdentity();
+        }
+
+        @Override
+        public boolean hasLegacyVoter() {
+            return supervisor.getMonitor().hasLegacyVoter();
         }
 
         @Override

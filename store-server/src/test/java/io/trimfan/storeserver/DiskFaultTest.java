@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import io.micrometer.core.instrument.Tags;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
-import io.trimfan.node.Role;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.raft.ReplicaEvents;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,7 +74,7 @@ final class DiskFaultTest {
     void theGuardWaitsForAReplicaThatFailsToOpen() throws IOException {
         startOldDiskBesideLaggingNode();
         // A directory in place of Ratis's lock file fails every opening. A wrong permission would not stop root.
-        Path lock = listFiles(1, "current").getFirst().resolveSibling("in_use.lock");
+        Path lock = store.listFiles(1, "current").getFirst().resolveSibling("in_use.lock");
         Files.deleteIfExists(lock);
         Files.createDirectory(lock);
         store.startNodes(1);
@@ -132,7 +130,7 @@ final class DiskFaultTest {
     void twoEmptyDisksWaitForAnOverride() throws IOException {
         store.takeSnapshotsOften();
         store.startAll();
-        long revision = writeUntilLogIsPurged();
+        long revision = store.writeUntilLogIsPurged(ROW_COUNT, 1, 2, 3);
         store.stopNodes(1, 2);
         store.eraseDisk(1);
         store.eraseDisk(2);
@@ -149,7 +147,7 @@ final class DiskFaultTest {
     void anEmptyDiskReceivesASnapshotAndAllRestartFromTheirs() throws IOException {
         store.takeSnapshotsOften();
         store.startAll();
-        long revision = writeUntilLogIsPurged();
+        long revision = store.writeUntilLogIsPurged(ROW_COUNT, 1, 2, 3);
         int follower = store.awaitLeader() % 3 + 1;
 
         store.stopNodes(follower);
@@ -173,12 +171,12 @@ final class DiskFaultTest {
     void recoversFromDamageToEachKindOfFile() throws IOException {
         store.takeSnapshotsOften();
         store.startAll();
-        long revision = writeUntilLogIsPurged();
+        long revision = store.writeUntilLogIsPurged(ROW_COUNT, 1, 2, 3);
 
         for (String pattern :
                 List.of("log_.*", ".*[.]sst", "MANIFEST-[0-9]*", "raft-meta", "raft-meta.conf", "identity.json")) {
             store.stopNodes(2);
-            List<Path> files = listFiles(2, pattern);
+            List<Path> files = store.listFiles(2, pattern);
             assertThat(files).as(pattern).isNotEmpty();
             for (Path file : files) {
                 byte[] bytes = Files.readAllBytes(file);
@@ -199,7 +197,7 @@ final class DiskFaultTest {
         AtomicLong freeBytes = new AtomicLong();
         ReplicaEvents events = ReplicaEvents.register(Metrics.createRegistry(), Tags.empty());
         try (DataDirectory data = new DataDirectory(options);
-                PeerClient peers = new PeerClient(Credentials.NONE, Role.NODE);
+                PeerClient peers = new PeerClient(Credentials.NONE);
                 ReplicaSupervisor supervisor = new ReplicaSupervisor(
                         options, data, freeBytes::get, System::currentTimeMillis, peers, events)) {
             supervisor.start();
@@ -210,28 +208,6 @@ final class DiskFaultTest {
             freeBytes.set(Long.MAX_VALUE);
 
             await().atMost(TestStore.TIMEOUT).until(() -> supervisor.getStatus().writable());
-        }
-    }
-
-    /** Returns the last revision, which every node has. */
-    private long writeUntilLogIsPurged() {
-        AtomicLong revision = new AtomicLong();
-        for (int nodeId : List.of(1, 2, 3)) {
-            await().atMost(TestStore.TIMEOUT).ignoreExceptions().until(() -> {
-                writeRows(store.getReplica(1), ROW_COUNT, revision.incrementAndGet());
-                return listFiles(nodeId, "log_(0-.*|inprogress_0)").isEmpty();
-            });
-        }
-        for (int nodeId : List.of(1, 2, 3)) {
-            assertThat(readRevisions(store.getReplica(nodeId), ROW_COUNT)).containsExactly(revision.get());
-        }
-        return revision.get();
-    }
-
-    private List<Path> listFiles(int nodeId, String namePattern) throws IOException {
-        try (Stream<Path> files = Files.walk(store.getDirectory(nodeId))) {
-            return files.filter(file -> file.getFileName().toString().matches(namePattern))
-                    .toList();
         }
     }
 }

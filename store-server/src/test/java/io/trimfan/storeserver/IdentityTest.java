@@ -115,8 +115,6 @@ final class IdentityTest {
             assertThatThrownBy(() ->
                             callNode(Credentials.generate(createTlsFiles()), member, identity, PeerMethod.GET_STATE))
                     .hasCauseInstanceOf(SSLException.class);
-            assertThatThrownBy(() -> callNode(credentials, member, identity, PeerMethod.OVERRIDE_GUARD))
-                    .hasMessageContaining("requires the admin token");
             assertThatThrownBy(() -> callNode(credentials, member, identity.withNodeId(2), PeerMethod.APPEND_ENTRIES))
                     .hasMessageContaining("the address belongs to node 1");
         }
@@ -155,7 +153,7 @@ final class IdentityTest {
 
     private static void callNode(
             Credentials credentials, StoreMember member, NodeIdentity recipient, PeerMethod method) {
-        try (PeerClient client = new PeerClient(credentials, Role.NODE)) {
+        try (PeerClient client = new PeerClient(credentials)) {
             client.call(member, recipient, method, new byte[0], TestStore.TIMEOUT);
         }
     }

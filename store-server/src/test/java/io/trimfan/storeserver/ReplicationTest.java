@@ -123,13 +123,17 @@ final class ReplicationTest {
     }
 
     @Test
-    void aListenerThatFailsWhileItJoinsDoesNotBlockTheNext() throws IOException {
+    void aListenerThatFailsWhileItJoinsDoesNotAffectTheNextOrAnEarlierOne() throws IOException {
         store.startAll();
+        store.startNodes(6);
+        store.awaitStatus(6, status -> status.writable() && status.members().size() == 4);
         store.interruptJoin(4);
 
         store.startNodes(5);
 
         store.awaitStatus(5, status -> status.writable() && status.role() == RaftRole.LISTENER);
+        writeRows(store.getReplica(1), ROW_COUNT, 1);
+        assertThat(readRevisions(store.getReplica(6), ROW_COUNT)).containsExactly(1L);
     }
 
     @Test

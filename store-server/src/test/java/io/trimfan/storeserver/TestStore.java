@@ -1,6 +1,7 @@
 package io.trimfan.storeserver;
 
 import static io.trimfan.core.testing.TestPorts.allocatePort;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -13,6 +14,7 @@ import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.state.ShardReplica;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -30,6 +32,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,7 +45,7 @@ public final class TestStore implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Path directory;
-    private final List<StoreMember> founders;
+    private List<StoreMember> founders;
     private final Map<Integer, StoreMember> members = new HashMap<>();
     private final Map<Integer, StoreNode> nodes = new ConcurrentHashMap<>();
     private final Map<Integer, Long> freeBytesByNodeId = new ConcurrentHashMap<>();
@@ -70,6 +73,46 @@ public final class TestStore implements AutoCloseable {
         snapshotBytes = 0;
     }
 
+    void setSnapshotBytes(long snapshotBytes) {
+        this.snapshotBytes = snapshotBytes;
+    }
+
+    /** Gives a node that is not a founder a new {@code --advertise} from its next start on. */
+    void moveNode(int nodeId) {
+        members.remove(nodeId);
+    }
+
+    /** Writes the address of {@code nodeId} over that of {@code founderId} in {@code --members} for the next starts. */
+    void overwriteFounderAddress(int founderId, int nodeId) {
+        String address = getOptions(nodeId).self().formatAddress();
+        founders = StoreNodeOptions.parseFounders(founders.stream()
+                .map(founder -> founder.id() == founderId ? address : founder.formatAddress())
+                .toList());
+    }
+
+    List<Path> listFiles(int nodeId, String namePattern) throws IOException {
+        try (Stream<Path> files = Files.walk(getDirectory(nodeId))) {
+            return files.filter(file -> file.getFileName().toString().matches(namePattern))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Returns the last revision, which the given nodes have. */
+    long writeUntilLogIsPurged(int rowCount, int... nodeIds) {
+        AtomicLong revision = new AtomicLong();
+        for (int nodeId : nodeIds) {
+            await().atMost(TIMEOUT).ignoreExceptions().until(() -> {
+                TestRows.writeRows(getReplica(nodeIds[0]), rowCount, revision.incrementAndGet());
+                return listFiles(nodeId, "log_(0-.*|inprogress_0)").isEmpty();
+            });
+        }
+        for (int nodeId : nodeIds) {
+            assertThat(TestRows.readRevisions(getReplica(nodeId), rowCount)).containsExactly(revision.get());
+        }
+        return revision.get();
+    }
+
     void setFreeBytes(int nodeId, long freeBytes) {
         freeBytesByNodeId.put(nodeId, freeBytes);
     }
@@ -82,7 +125,7 @@ public final class TestStore implements AutoCloseable {
         voteGuard = false;
     }
 
-    StoreNodeOptions getOptions(int nodeId) {
+    public StoreNodeOptions getOptions(int nodeId) {
         StoreMember self = members.computeIfAbsent(nodeId, _ -> StoreMember.parse(nodeId, 0, allocateAddress(), false));
         return new StoreNodeOptions(
                 self, founders, getDirectory(nodeId), "127.0.0.1", credentials, 16 << 20, snapshotBytes, voteGuard);
@@ -182,7 +225,7 @@ public final class TestStore implements AutoCloseable {
         return new StoreAdministration(ReplicatedUri.parse(getUri()), credentials);
     }
 
-    ShardReplica getReplica(int nodeId) {
+    public ShardReplica getReplica(int nodeId) {
         return nodes.get(nodeId).getReplica();
     }
 
@@ -221,6 +264,15 @@ public final class TestStore implements AutoCloseable {
     void restoreDisk(int nodeId) throws IOException {
         eraseDisk(nodeId);
         Files.move(directory.resolve("saved-" + nodeId), getDirectory(nodeId));
+    }
+
+    static void flipBit(Path file, long offset) throws IOException {
+        try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+            content.seek(offset);
+            int value = content.read();
+            content.seek(offset);
+            content.write(value ^ 4);
+        }
     }
 
     void eraseDisk(int nodeId) throws IOException {

@@ -36,10 +36,22 @@ final class ThreadFailureTest {
 
     @Test
     void aNodeExitsWhenAThreadDiesForLackOfResources() throws IOException, InterruptedException {
+        assertExit(directory, 3, "unable to create native thread");
+    }
+
+    @Test
+    void aNodeDoesNotStartWithoutItsTemporaryDirectory() throws IOException, InterruptedException {
+        assertExit(directory.resolve("missing"), 1, "cannot load RocksDB through java.io.tmpdir");
+        assertThat(directory.resolve("node-1")).doesNotExist();
+    }
+
+    private void assertExit(Path temporaryDirectory, int expectedCode, String expectedOutput)
+            throws IOException, InterruptedException {
         Path outputFile = directory.resolve("output.txt");
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--add-modules=jdk.incubator.vector",
+                        "-Djava.io.tmpdir=" + temporaryDirectory,
                         "-cp",
                         System.getProperty("java.class.path"),
                         NodeProcess.class.getName(),
@@ -49,8 +61,8 @@ final class ThreadFailureTest {
                 .start();
         try {
             assertThat(process.waitFor(TestStore.TIMEOUT.multipliedBy(2))).isTrue();
-            assertThat(Files.readString(outputFile)).contains("unable to create native thread");
-            assertThat(process.exitValue()).isEqualTo(3);
+            assertThat(Files.readString(outputFile)).contains(expectedOutput);
+            assertThat(process.exitValue()).isEqualTo(expectedCode);
         } finally {
             process.destroyForcibly();
         }

@@ -3,11 +3,13 @@ package io.trimfan.storeserver.config;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.node.Credentials;
+import io.trimfan.node.Role;
 import io.trimfan.store.member.StoreMember;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The configuration of a store node.
@@ -33,6 +35,11 @@ public record StoreNodeOptions(
 
     public StoreNodeOptions {
         credentials.checkBindAddress(host);
+        if (credentials.isEnabled()
+                && Stream.of(Role.NODE, Role.ADMIN).anyMatch(role -> credentials.findToken(role) == null)) {
+            throw invalidArgument(
+                    "a store node requires the node and admin tokens, as in admin.json, but has %s", credentials);
+        }
         if (self.shard() < 0 || self.shard() > founders.getLast().shard()) {
             throw invalidArgument(
                     "shard=%d, expected 0 to %d",

@@ -13,6 +13,9 @@ record Hello(int version, String token, @Nullable NodeIdentity recipient) {
     static final int VERSION = 1;
     static final int MAX_BYTES = 1024;
 
+    /** The body of the response. It is empty from a <i>legacy</i> node, whose release replicates with the node token. */
+    static final String ACCEPTED = "ACCEPTED";
+
     @Override
     public String toString() {
         return "Hello[version=%d, recipient=%s]".formatted(version, recipient);

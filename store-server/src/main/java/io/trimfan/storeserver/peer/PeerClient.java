@@ -2,6 +2,7 @@ package io.trimfan.storeserver.peer;
 
 import com.google.common.base.Enums;
 import com.google.common.collect.Maps;
+import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
@@ -40,18 +41,21 @@ public final class PeerClient implements AutoCloseable {
     /** A call's timeout grows with its size, at this rate. */
     private static final int MIN_BYTES_PER_MILLISECOND = 2000;
 
-    private record Endpoint(String host, int port, @Nullable NodeIdentity recipient) {}
+    private record Endpoint(
+            String host, int port, Role role, @Nullable NodeIdentity recipient) {}
 
     private record IdleConnection(PeerConnection connection, long sinceNanos) {}
 
-    private final String token;
+    private final Credentials credentials;
     private final @Nullable SSLContext tlsContext;
     private final Map<Endpoint, Deque<IdleConnection>> idleConnections = new ConcurrentHashMap<>();
     private final Map<Socket, PeerMethod> connectingSockets = new ConcurrentHashMap<>();
     private final Map<PeerConnection, PeerMethod> activeCalls = new ConcurrentHashMap<>();
 
-    public PeerClient(Credentials credentials, Role role) {
-        token = credentials.getToken(role);
+    private final Set<HostAndPort> legacyAddresses = ConcurrentHashMap.newKeySet();
+
+    public PeerClient(Credentials credentials) {
+        this.credentials = credentials;
         TlsFiles tls = credentials.getTls();
         tlsContext = tls == null ? null : tls.createClientSocketContext();
     }
@@ -65,12 +69,12 @@ public final class PeerClient implements AutoCloseable {
     @CanIgnoreReturnValue
     public byte[] call(
             StoreMember member, @Nullable NodeIdentity recipient, PeerMethod method, byte[] body, Duration timeout) {
-        Endpoint endpoint = new Endpoint(member.host(), member.peerPort(), recipient);
+        Endpoint endpoint = new Endpoint(member.host(), member.peerPort(), method.getRole(), recipient);
         Deque<IdleConnection> pool = idleConnections.computeIfAbsent(endpoint, _ -> new ConcurrentLinkedDeque<>());
         try {
             PeerConnection connection = takeConnection(pool);
             if (connection == null) {
-                connection = connect(endpoint, method, timeout);
+                connection = connect(endpoint, endpoint.role, method, timeout);
             }
             byte[] response;
             activeCalls.put(connection, method);
@@ -116,19 +120,31 @@ public final class PeerClient implements AutoCloseable {
         }
     }
 
-    private PeerConnection connect(Endpoint endpoint, PeerMethod method, Duration timeout) throws IOException {
+    private PeerConnection connect(Endpoint endpoint, Role role, PeerMethod method, Duration timeout)
+            throws IOException {
+        String token = credentials.getToken(role);
         // A channel's socket reacts to interrupts, which is how Ratis stops its threads.
         Socket socket = SocketChannel.open().socket();
         connectingSockets.put(socket, method);
         try {
             socket.connect(new InetSocketAddress(endpoint.host, endpoint.port), (int) timeout.toMillis());
             PeerConnection connection = new PeerConnection(socket, startTls(socket, endpoint));
-            exchangeFrames(
+            byte[] response = exchangeFrames(
                     connection,
                     Hello.LABEL,
                     Json.toBytes(new Hello(Hello.VERSION, token, endpoint.recipient)),
                     timeout);
-            return connection;
+            HostAndPort address = HostAndPort.fromParts(endpoint.host, endpoint.port);
+            if (response.length > 0) {
+                legacyAddresses.remove(address);
+                return connection;
+            }
+            legacyAddresses.add(address);
+            if (role == method.getLegacyRole()) {
+                return connection;
+            }
+            connection.close();
+            return connect(endpoint, method.getLegacyRole(), method, timeout);
         } catch (IOException e) {
             socket.close();
             throw e;
@@ -171,6 +187,11 @@ public final class PeerClient implements AutoCloseable {
         } finally {
             timer.cancel(false);
         }
+    }
+
+    /** Whether the last connection to {@code member} reached a node whose release replicates with the node token. */
+    public boolean isLegacy(StoreMember member) {
+        return legacyAddresses.contains(HostAndPort.fromParts(member.host(), member.peerPort()));
     }
 
     /** Fails the calls of the given methods that are in progress. */

@@ -2,19 +2,22 @@ package io.trimfan.storeserver.peer;
 
 import io.trimfan.node.Role;
 
-/** The calls on a node's peer port. A request names its method, and each method requires one role's token. */
+/**
+ * The calls on a node's peer port. A request names its method, and each method requires one role's token. Every leaf has
+ * the node token, so that grants nothing that changes a node.
+ */
 public enum PeerMethod {
     /** The only method for a caller that does not know the node's identity. */
     GET_STATE(Role.NODE),
-    REQUEST_VOTE(Role.NODE),
-    APPEND_ENTRIES(Role.NODE),
-    INSTALL_SNAPSHOT(Role.NODE),
-    START_ELECTION(Role.NODE),
+    REQUEST_VOTE(Role.ADMIN),
+    APPEND_ENTRIES(Role.ADMIN),
+    INSTALL_SNAPSHOT(Role.ADMIN),
+    START_ELECTION(Role.ADMIN),
     /** Appends batches to the leader's log, and returns a proposal ID without waiting for the commit. */
-    PROPOSE_ENTRY(Role.NODE),
+    PROPOSE_ENTRY(Role.ADMIN),
     /** Returns the results of a proposal, once it is committed. */
-    AWAIT_PROPOSAL(Role.NODE),
-    ADD_LISTENER(Role.NODE),
+    AWAIT_PROPOSAL(Role.ADMIN),
+    ADD_LISTENER(Role.ADMIN),
     REPLACE_VOTER(Role.ADMIN),
     OVERRIDE_GUARD(Role.ADMIN);
 
@@ -26,5 +29,10 @@ public enum PeerMethod {
 
     Role getRole() {
         return role;
+    }
+
+    /** Returns the role that a legacy node presents and requires. See {@link Hello#ACCEPTED}. */
+    Role getLegacyRole() {
+        return this == REPLACE_VOTER || this == OVERRIDE_GUARD ? Role.ADMIN : Role.NODE;
     }
 }

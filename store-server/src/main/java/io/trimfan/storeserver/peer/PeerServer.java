@@ -41,6 +41,9 @@ public final class PeerServer implements AutoCloseable {
         @Nullable
         NodeIdentity findIdentity();
 
+        /** Whether a voter of this shard currently runs a legacy release, which can present only the node token. */
+        boolean hasLegacyVoter();
+
         /** May block. The caller receives the message of an exception. */
         byte[] handleCall(PeerMethod method, byte[] body) throws IOException;
 
@@ -125,7 +128,7 @@ public final class PeerServer implements AutoCloseable {
                     && !credentials.isAuthorized(Role.ADMIN, hello.token())) {
                 throw reject(Code.UNAUTHENTICATED, "a store node's peer port requires the node or admin token");
             }
-            byte[] response = {};
+            byte[] response = Hello.ACCEPTED.getBytes(StandardCharsets.UTF_8);
             while (true) {
                 timer.cancel(false);
                 timer = connection.scheduleClose(IDLE_TIMEOUT);
@@ -143,7 +146,8 @@ public final class PeerServer implements AutoCloseable {
         if (method == null) {
             throw invalidArgument("unknown method '%s'", request.label());
         }
-        if (!credentials.isAuthorized(method.getRole(), hello.token())) {
+        if (!credentials.isAuthorized(method.getRole(), hello.token())
+                && !(handler.hasLegacyVoter() && credentials.isAuthorized(method.getLegacyRole(), hello.token()))) {
             throw reject(Code.PERMISSION_DENIED, "%s requires the %s token".formatted(method, method.getRole()));
         }
         NodeIdentity identity = handler.findIdentity();

@@ -40,6 +40,7 @@ public final class PeerMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_HEALTHY_AGE = Duration.ofSeconds(3);
+    private static final Duration LEGACY_VOTER_TIMEOUT = Duration.ofSeconds(10);
     private static final double WARNINGS_PER_SECOND = 1.0 / 30;
 
     /** A later release may add keys. */
@@ -60,6 +61,8 @@ public final class PeerMonitor {
     private final AtomicInteger roundCount = new AtomicInteger();
     private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
     private volatile long leaderConfirmedNanos = System.nanoTime();
+    private volatile long legacyVoterNanos = System.nanoTime() - LEGACY_VOTER_TIMEOUT.toNanos();
+    private volatile List<UUID> founderDiskIds = List.of();
 
     public PeerMonitor(StoreNodeOptions options, PeerClient peers, ReplicaEvents events, ShardClock clock) {
         this.options = options;
@@ -115,6 +118,12 @@ public final class PeerMonitor {
             Tasks.EXECUTOR.execute(() -> fetchState(target).ifPresent(state -> {
                 UUID storeId = state.status().storeId();
                 if (identity.storeId().equals(storeId) && state.status().nodeId() != identity.nodeId()) {
+                    if (peers.isLegacy(target) && isOwnVoter(state.status().nodeId())) {
+                        legacyVoterNanos = startNanos;
+                    }
+                    if (!state.founderDiskIds().isEmpty()) {
+                        founderDiskIds = state.founderDiskIds();
+                    }
                     recorder.accept(state);
                 } else if (storeId != null
                         && !state.diskId().equals(ownState.get().diskId())) {
@@ -122,6 +131,20 @@ public final class PeerMonitor {
                 }
             }));
         }
+    }
+
+    private boolean isOwnVoter(int nodeId) {
+        return listMembers(options.self().shard()).anyMatch(member -> member.id() == nodeId && member.voter());
+    }
+
+    /** Only a response to this node's own poll counts, since a caller could claim any release. */
+    public boolean hasLegacyVoter() {
+        return System.nanoTime() - legacyVoterNanos < LEGACY_VOTER_TIMEOUT.toNanos();
+    }
+
+    /** Returns the founders' disk IDs that another node of this store has reported, or an empty list. */
+    public List<UUID> getFounderDiskIds() {
+        return founderDiskIds;
     }
 
     private void recordStatus(NodeStatus status, long nanos) {

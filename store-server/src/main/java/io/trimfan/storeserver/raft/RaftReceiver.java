@@ -1,7 +1,9 @@
 package io.trimfan.storeserver.raft;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -13,12 +15,20 @@ import org.apache.ratis.util.function.CheckedSupplier;
 
 /** Passes the requests of another node's {@link RaftSender} to Ratis, if the vote guard allows them. Its methods block. */
 public final class RaftReceiver {
+    private static final int MAX_REJECTED_APPEND_COUNT = 10;
+
     private final RaftServer.Division division;
     private final RaftServer server;
     private final VoteGuard guard;
     private final Semaphore writePermit = new Semaphore(1);
 
-    RaftReceiver(RaftServer.Division division, VoteGuard guard) {
+    private final Consumer<Throwable> failureListener;
+
+    /** Guarded by {@link #writePermit}. */
+    private int rejectedAppendCount;
+
+    RaftReceiver(RaftServer.Division division, VoteGuard guard, Consumer<Throwable> failureListener) {
+        this.failureListener = failureListener;
         this.division = division;
         this.guard = guard;
         server = division.getRaftServer();
@@ -35,7 +45,22 @@ public final class RaftReceiver {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
         checkLeader(request.getLeaderTerm());
         // A retry must not overtake the first attempt, since Ratis acknowledges entries that it has but has not synced.
-        return runExclusively(() -> server.appendEntries(request).toByteArray());
+        return runExclusively(() -> appendEntries(request));
+    }
+
+    /** Ratis does not treat a log that rejects every entry, by one of its assertions, as failed. */
+    private byte[] appendEntries(AppendEntriesRequestProto request) throws IOException {
+        try {
+            byte[] reply = server.appendEntries(request).toByteArray();
+            rejectedAppendCount = 0;
+            return reply;
+        } catch (IOException | RuntimeException e) {
+            if (Throwables.getRootCause(e) instanceof IllegalStateException
+                    && ++rejectedAppendCount >= MAX_REJECTED_APPEND_COUNT) {
+                failureListener.accept(e);
+            }
+            throw e;
+        }
     }
 
     public byte[] handleSnapshotChunk(byte[] body) throws IOException {

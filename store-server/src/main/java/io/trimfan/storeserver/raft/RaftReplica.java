@@ -1,5 +1,6 @@
 package io.trimfan.storeserver.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -81,13 +82,15 @@ public final class RaftReplica implements AutoCloseable {
         guard = new VoteGuard(self.id(), options.voteGuard());
         proofs = new ProofTracker(events::reportProgress);
         peers = new ShardPeers(identity, options.founders(), client);
-        sender = new RaftSender(peers, guard);
-        stateMachine = new ShardStateMachine(
-                rowsDirectory, options.cacheBytes(), new StateMachineListener(proofs, events, client, failure));
-        division = RatisServers.startServer(options, identity, raftDirectory, stateMachine, sender);
+        AppliedIndexFile appliedIndexFile = options.founders().size() == 1 ? new AppliedIndexFile(raftDirectory) : null;
+        StateMachineListener listener = new StateMachineListener(proofs, appliedIndexFile, events, client, failure);
+        stateMachine = new ShardStateMachine(rowsDirectory, options.cacheBytes(), listener);
+        sender = new RaftSender(peers, guard, new ReplicaVerifier(stateMachine, listener::onFailure));
+        division =
+                RatisServers.startServer(options, identity, raftDirectory, stateMachine, sender, listener::onFailure);
         RatisClient ratis =
                 new RatisClient(division.getRaftServer(), division.getMemberId().getGroupId());
-        receiver = new RaftReceiver(division, guard);
+        receiver = new RaftReceiver(division, guard, listener::onFailure);
         membership = new Membership(division, ratis, sender, peers);
         proposals = new Proposals(ratis, sender, stateMachine, membership, monitor);
         forwarder = new WriteForwarder(division.getInfo(), peers, proposals);
@@ -96,10 +99,21 @@ public final class RaftReplica implements AutoCloseable {
     }
 
     private record StateMachineListener(
-            ProofTracker proofs, ReplicaEvents events, PeerClient client, AtomicReference<@Nullable Throwable> failure)
+            ProofTracker proofs,
+            @Nullable AppliedIndexFile appliedIndexFile,
+            ReplicaEvents events,
+            PeerClient client,
+            AtomicReference<@Nullable Throwable> failure)
             implements ShardStateMachine.Listener {
         @Override
         public void onApplied(long index) {
+            try {
+                if (appliedIndexFile != null) {
+                    appliedIndexFile.recordIndex(index);
+                }
+            } catch (IOException e) {
+                onFailure(e);
+            }
             proofs.recordAppliedIndex(index);
         }
 
@@ -149,9 +163,10 @@ public final class RaftReplica implements AutoCloseable {
 
     /** Does the periodic work, and throws if the replica must be reopened. One thread calls it every 200 ms. */
     public void maintainReplica() throws IOException {
-        if (failure.get() != null || !division.getInfo().isAlive()) {
+        if (failure.get() != null) {
             throw new IOException("Ratis has stopped", failure.get());
         }
+        checkState(division.getInfo().isAlive(), "Ratis has stopped");
         if (division.getInfo().isFollower()
                 && proofs.findProof() != null
                 && membership.listMembers().contains(self.withVoter(false))) {

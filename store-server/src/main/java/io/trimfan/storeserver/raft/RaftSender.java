@@ -3,6 +3,7 @@ package io.trimfan.storeserver.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.storeserver.peer.PeerMethod;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -19,6 +20,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -50,10 +53,12 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
 
     private final ShardPeers peers;
     private final VoteGuard guard;
+    private final ReplicaVerifier verifier;
     private final Map<Integer, LogAppender> appendersByNodeId = new ConcurrentHashMap<>();
     private volatile long lastChunkNanos = System.nanoTime() - LAST_CHUNK_TIMEOUT.toNanos();
 
-    RaftSender(ShardPeers peers, VoteGuard guard) {
+    RaftSender(ShardPeers peers, VoteGuard guard, ReplicaVerifier verifier) {
+        this.verifier = verifier;
         this.peers = peers;
         this.guard = guard;
     }
@@ -81,6 +86,9 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
         LogAppender appender = requireNonNull(appendersByNodeId.get(getRecipientId(request.getServerRequest())));
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
                 sendRequest(request.getServerRequest(), PeerMethod.APPEND_ENTRIES, request.toByteArray(), TIMEOUT));
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+            throw reportLaterTerm(appender, reply.getTerm());
+        }
         FollowerInfo follower = appender.getFollower();
         RaftLog log = appender.getRaftLog();
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
@@ -104,12 +112,29 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
                     request.toByteArray(),
                     request.getSnapshotChunk().getDone() ? LAST_CHUNK_TIMEOUT : TIMEOUT);
             lastChunkNanos = System.nanoTime();
-            return InstallSnapshotReplyProto.parseFrom(reply);
+            InstallSnapshotReplyProto parsed = InstallSnapshotReplyProto.parseFrom(reply);
+            if (parsed.getResult() == InstallSnapshotResult.NOT_LEADER) {
+                throw reportLaterTerm(
+                        requireNonNull(appendersByNodeId.get(getRecipientId(request.getServerRequest()))),
+                        parsed.getTerm());
+            }
+            return parsed;
         } catch (IOException e) {
             // Ratis starts again without a delay.
             LockSupport.parkNanos(SNAPSHOT_RETRY_INTERVAL.toNanos());
             throw e;
         }
+    }
+
+    /**
+     * Makes this leader step down, and returns the exception that keeps the reply from Ratis. Its appender would take the
+     * server's lock to handle the reply, while the step-down holds that lock and waits 5 s for the appenders to end.
+     */
+    private static IOException reportLaterTerm(LogAppender appender, long term) {
+        if (appender.isRunning()) {
+            var _ = appender.getLeaderState().onFollowerTerm(appender.getFollower(), term);
+        }
+        return new IOException("node %s follows another leader, in term=%d".formatted(appender.getFollowerId(), term));
     }
 
     @Override
@@ -124,6 +149,9 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
         try {
             return peers.callNode(getRecipientId(header), method, body, timeout);
         } catch (TrimfanException e) {
+            if (e.getCode() == Code.DATA_LOSS) {
+                verifier.verifySnapshot();
+            }
             throw Thread.currentThread().isInterrupted()
                     ? new InterruptedIOException(e.getMessage())
                     : new IOException(e.getMessage());
@@ -168,10 +196,19 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
     /**
      * Makes Ratis check the progress of the members that are joining. It does so only when one of them responds or the
      * log is idle, which it never is, so one that has failed would block every later change of the members.
+     *
+     * <p>Ratis also counts a listener that has joined, and a member whose appender it has restarted, as still joining. When
+     * a join fails, it stops sending to all of those.
      */
     void checkJoiningMembers() {
         for (LogAppender appender : appendersByNodeId.values()) {
             if (appender.isRunning() && appender.getLeaderState().isFollowerBootstrapping(appender.getFollower())) {
+                if (appender.getServer()
+                                .getRaftConf()
+                                .getPeer(appender.getFollowerId(), RaftPeerRole.FOLLOWER, RaftPeerRole.LISTENER)
+                        != null) {
+                    RatisInternals.markCaughtUp(appender.getFollower());
+                }
                 appender.getLeaderState().onFollowerSuccessAppendEntries(appender.getFollower());
             }
         }
@@ -184,13 +221,25 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
-        appendersByNodeId.put(ShardPeers.toNodeId(follower.getId()), appender);
+        LogAppender previous = appendersByNodeId.put(ShardPeers.toNodeId(follower.getId()), appender);
+        if (previous != null && previous.getLeaderState().equals(state)) {
+            // Ratis replaces an appender that cannot read the log, and reports that in no other way.
+            verifier.verifyLog(server.getRaftLog(), previous.getFollower().getNextIndex());
+        }
         return appender;
     }
 
     @Override
     public void addRaftPeers(Collection<RaftPeer> newPeers) {
         newPeers.forEach(peer -> peers.addMember(peers.toMember(peer, false)));
+    }
+
+    /** The calls of this class throw only checked exceptions, so any other comes from reading the snapshot. */
+    @Override
+    public void handleException(RaftPeerId peerId, Exception cause, boolean reconnect) {
+        if (cause instanceof RuntimeException) {
+            verifier.verifySnapshot();
+        }
     }
 
     @Override
@@ -209,9 +258,6 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
     public InetSocketAddress getInetSocketAddress() {
         return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     }
-
-    @Override
-    public void handleException(RaftPeerId peerId, Exception cause, boolean reconnect) {}
 
     @Override
     public void start() {}

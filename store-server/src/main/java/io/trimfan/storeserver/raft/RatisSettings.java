@@ -48,6 +48,7 @@ final class RatisSettings {
         setter.accept("log.log-metadata.enabled", "false");
         // A power loss can tear the last entry on every node at once. The log then ends before the damage, which is
         // safe even if that drops acknowledged entries: the vote guard treats every disk as a possibly old one.
+        // A single voter has no guard, and relies on AppliedIndexFile.
         setter.accept("log.corruption.policy", "WARN_AND_RETURN");
         return properties;
     }

@@ -2,6 +2,7 @@ package io.trimfan.storeserver.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.io.IOException;
@@ -69,23 +70,26 @@ public final class ShardStateMachine extends BaseStateMachine {
         storage = raftStorage;
         FileUtils.deleteFully(rowsDirectory);
         Files.createDirectories(rowsDirectory);
+        // A kill during an installation leaves the replaced snapshot under a temporary name.
+        for (Path file :
+                SnapshotFiles.listFiles(raftStorage.getStorageDir().getRoot().toPath())) {
+            if (String.valueOf(file.getFileName())
+                    .startsWith(getSnapshotDirectory().getFileName() + ".tmp")) {
+                FileUtils.deleteFully(file);
+            }
+        }
         loadSnapshot();
     }
 
     private synchronized void loadSnapshot() throws IOException {
         SnapshotInfo snapshot = SnapshotFiles.findLatest(getSnapshotDirectory());
         latestSnapshot = snapshot;
-        Path directory = Files.createTempDirectory(rowsDirectory, "");
-        if (snapshot != null) {
-            SnapshotFiles.copySnapshot(snapshot, directory);
-        }
-        Database loaded = new Database(directory, cacheBytes, listener::onFailure);
+        Database loaded = new Database(createWorkingCopy(snapshot), cacheBytes, listener::onFailure);
         try (loaded) {
             EntryApplier newApplier =
                     new EntryApplier(loaded, ChangeHistory.DEFAULT_MAX_ENTITY_COUNT, listener::onChanges);
-            if (snapshot != null && !snapshot.getTermIndex().equals(newApplier.getLastEntry())) {
-                throw new IOException(
-                        "snapshot %s has the rows of %s".formatted(snapshot.getTermIndex(), newApplier.getLastEntry()));
+            if (snapshot != null) {
+                checkLastEntry(snapshot, loaded);
             }
             replaceDatabase(loaded.retain());
             applier = newApplier;
@@ -93,6 +97,45 @@ public final class ShardStateMachine extends BaseStateMachine {
         }
         lifeCycleState = LifeCycle.State.RUNNING;
         listener.onApplied(getLastAppliedTermIndex().getIndex());
+    }
+
+    private Path createWorkingCopy(@Nullable SnapshotInfo snapshot) throws IOException {
+        Path directory = Files.createTempDirectory(rowsDirectory, "");
+        if (snapshot != null) {
+            SnapshotFiles.copySnapshot(snapshot, directory);
+        }
+        return directory;
+    }
+
+    private static void checkLastEntry(SnapshotInfo snapshot, Database rows) throws IOException {
+        TermIndex lastEntry =
+                AppliedState.decode(rows.readValue(Keys.APPLIED_STATE)).toTermIndex();
+        if (!snapshot.getTermIndex().equals(lastEntry)) {
+            throw new IOException("snapshot %s has the rows of %s".formatted(snapshot.getTermIndex(), lastEntry));
+        }
+    }
+
+    /** Throws unless a replica could load {@code snapshot}. Deletes {@code workingCopy}. */
+    private static void verifySnapshot(SnapshotInfo snapshot, Path workingCopy) throws IOException {
+        try (Database rows = new Database(workingCopy, 0, _ -> {})) {
+            checkLastEntry(snapshot, rows);
+        } finally {
+            FileUtils.deleteFully(workingCopy);
+        }
+    }
+
+    /** Reads all of this replica's snapshot, and throws if it is damaged. Entries are applied meanwhile. */
+    public void verifyLatestSnapshot() throws IOException {
+        SnapshotInfo snapshot;
+        Path workingCopy;
+        synchronized (this) {
+            snapshot = latestSnapshot;
+            if (snapshot == null || database == null || lifeCycleState != LifeCycle.State.RUNNING) {
+                return;
+            }
+            workingCopy = createWorkingCopy(snapshot);
+        }
+        verifySnapshot(snapshot, workingCopy);
     }
 
     private synchronized void replaceDatabase(@Nullable Database replacement) {
@@ -179,15 +222,28 @@ public final class ShardStateMachine extends BaseStateMachine {
         FileUtils.deleteFully(getObsoleteDirectory());
     }
 
-    /** Ratis has received a snapshot, and is about to publish it and delete the log. It does not call fsync itself. */
+    /**
+     * Ratis has received a snapshot, and is about to publish it and delete the log. It does not call fsync itself, and its
+     * digests are of whatever the leader's disk has returned.
+     *
+     * @throws TrimfanException {@code DATA_LOSS} if the snapshot is damaged. This replica then stays as it is.
+     */
     @Override
     public synchronized void pause() {
+        Path transfersDirectory =
+                requireNonNull(storage).getStorageDir().getTmpDir().toPath();
         try {
-            SnapshotFiles.syncTree(
-                    requireNonNull(storage).getStorageDir().getTmpDir().toPath());
+            SnapshotFiles.syncTree(transfersDirectory);
         } catch (IOException e) {
             listener.onFailure(e);
             throw new UncheckedIOException(e);
+        }
+        try {
+            SnapshotInfo received = requireNonNull(
+                    SnapshotFiles.findLatest(Iterables.getOnlyElement(SnapshotFiles.listFiles(transfersDirectory))));
+            verifySnapshot(received, createWorkingCopy(received));
+        } catch (IOException e) {
+            throw new TrimfanException(Code.DATA_LOSS, e, "the received snapshot cannot be loaded: %s", e.getMessage());
         }
         lifeCycleState = LifeCycle.State.PAUSED;
     }

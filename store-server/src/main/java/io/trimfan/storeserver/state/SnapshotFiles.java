@@ -20,7 +20,7 @@ public final class SnapshotFiles {
 
     private SnapshotFiles() {}
 
-    static @Nullable SnapshotInfo findLatest(Path parent) throws IOException {
+    public static @Nullable SnapshotInfo findLatest(Path parent) throws IOException {
         SnapshotInfo latest = null;
         for (Path directory : listFiles(parent)) {
             Matcher name = NAME.matcher(String.valueOf(directory.getFileName()));
@@ -76,7 +76,7 @@ public final class SnapshotFiles {
         }
     }
 
-    private static List<Path> listFiles(Path directory) throws IOException {
+    static List<Path> listFiles(Path directory) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
             return files.toList();
         }
