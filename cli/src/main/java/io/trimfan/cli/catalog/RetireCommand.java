@@ -59,8 +59,8 @@ final class RetireCommand implements Runnable {
                     && catalog.getRetiredNames().contains(name)) {
                 throw new TrimfanException(
                         Code.FAILED_PRECONDITION,
-                        "feature '%s' is not nullable, so a row that was written without it while it was retired holds zeros; write such rows"
-                                + " again, then pass --reloaded",
+                        "feature '%s' is not nullable, so a row that was written without it while it was retired lacks it, or"
+                                + " holds zeros if release 0.2.0 wrote it; write such rows again, then pass --reloaded",
                         name);
             }
         }

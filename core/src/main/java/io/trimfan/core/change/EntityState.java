@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.EntityMetadata.GroupTimes;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
@@ -134,13 +135,15 @@ final class EntityState {
     /** Restores the features of {@code previous} that were updated after the group's write, and returns whether there are any. */
     private boolean keepNewerUpdates(@Nullable PackedGroup previous, GroupLayout layout, GroupTimes times) {
         times.updateMillisByFeature.values().removeIf(updateMillis -> updateMillis <= times.writeMillis);
-        if (previous == null || !previous.layout().equals(layout) || times.updateMillisByFeature.isEmpty()) {
+        if (previous == null || !isSameGroup(previous.layout(), layout) || times.updateMillisByFeature.isEmpty()) {
             times.updateMillisByFeature.clear();
             return false;
         }
         groupsByName.put(
                 getName(layout),
-                replaceValues(layout, Maps.filterKeys(previous.toValues(), times.updateMillisByFeature::containsKey)));
+                replaceValues(
+                        previous.layout(),
+                        Maps.filterKeys(previous.toValues(), times.updateMillisByFeature::containsKey)));
         return true;
     }
 
@@ -228,12 +231,31 @@ final class EntityState {
                 : new StoredEntity(StoredEntity.ABSENT.row(), metadata.encode());
     }
 
-    /** Returns a copy of the group, which must exist, with {@code newValues}. */
+    /**
+     * Returns a copy of the group, which must exist, with {@code newValues}. A group that omits retired features takes
+     * {@code layout} once it has a value for each that {@code layout} requires.
+     */
     private PackedGroup replaceValues(GroupLayout layout, Map<String, FeatureValue> newValues) {
-        Map<String, FeatureValue> values =
-                new HashMap<>(requireNonNull(groupsByName.get(getName(layout))).toValues());
-        values.putAll(newValues);
-        return PackedGroup.of(layout, values);
+        PackedGroup group = requireNonNull(groupsByName.get(getName(layout)));
+        Map<String, FeatureValue> values = new HashMap<>(group.toValues());
+        if (layout.equals(group.layout())) {
+            values.putAll(newValues);
+            return PackedGroup.of(layout, values);
+        }
+        boolean fitsLayout = true;
+        for (int index = 0; index < layout.getFeatures().size(); index++) {
+            Feature feature = layout.getFeatures().get(index);
+            boolean isStoredAsNullable = group.layout().getFeatures().get(index).nullable();
+            FeatureValue newValue = newValues.get(feature.name());
+            // A null for a feature that is not nullable stands for an omission, which is not an update.
+            if (newValue != null && (isStoredAsNullable || !newValue.isNull())) {
+                values.put(feature.name(), newValue);
+            }
+            fitsLayout &= feature.nullable()
+                    ? isStoredAsNullable
+                    : !requireNonNull(values.get(feature.name())).isNull();
+        }
+        return PackedGroup.of(fitsLayout ? layout : group.layout(), values);
     }
 
     /**
@@ -267,7 +289,7 @@ final class EntityState {
 
     private @Nullable GroupLayout findLayout(long layoutId) {
         return groupsByName.values().stream()
-                .map(PackedGroup::layout)
+                .map(group -> group.layout().getNullableForm())
                 .filter(layout -> layout.getId() == layoutId)
                 .findAny()
                 .orElse(null);
@@ -275,7 +297,12 @@ final class EntityState {
 
     private boolean hasGroup(GroupLayout layout) {
         PackedGroup group = groupsByName.get(getName(layout));
-        return group != null && group.layout().equals(layout);
+        return group != null && isSameGroup(group.layout(), layout);
+    }
+
+    /** From rule version 2 on, the two may differ in the retired features that they omit. */
+    private boolean isSameGroup(GroupLayout first, GroupLayout second) {
+        return first.equals(second) || (!isVersion1 && first.getNullableForm().equals(second.getNullableForm()));
     }
 
     private static boolean isBefore(long eventMillis, long storedMillis) {

@@ -36,9 +36,10 @@ final class HeldUpdates {
     private static final String RECORD_PREFIX = EntityMetadata.RESERVED_PREFIX + "u";
     private static final int CHUNK_LENGTH = 60_000;
 
+    /** Has the ID of the nullable form of the layout, because the awaited write may omit retired features. */
     private record FeatureKey(String groupName, long layoutId, int featureIndex) {
         static FeatureKey of(FeatureAssignment assignment) {
-            GroupLayout layout = assignment.layout();
+            GroupLayout layout = assignment.layout().getNullableForm();
             return new FeatureKey(layout.getGroup().name(), layout.getId(), assignment.featureIndex());
         }
     }
@@ -101,7 +102,8 @@ final class HeldUpdates {
         Update added = new Update(eventMillis, new TreeSet<>(missingGroups), new LinkedHashMap<>());
         for (FeatureAssignment assignment : assignments) {
             ByteArrayDataOutput output = ByteStreams.newDataOutput();
-            assignment.writeTo(output);
+            new FeatureAssignment(assignment.layout().getNullableForm(), assignment.featureIndex(), assignment.value())
+                    .writeTo(output);
             added.assignments.put(FeatureKey.of(assignment), output.toByteArray());
         }
         for (Update update : updates) {

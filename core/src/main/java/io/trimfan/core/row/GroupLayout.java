@@ -2,6 +2,7 @@ package io.trimfan.core.row;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.google.common.base.Suppliers;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
@@ -11,8 +12,10 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,7 @@ public final class GroupLayout {
     private final FeatureGroup group;
     private final Signature signature;
     private final long id;
+    private final Supplier<GroupLayout> nullableForm = Suppliers.memoize(this::createNullableForm);
 
     // Read directly by this package's codecs, which never modify the arrays.
     final Feature[] features;
@@ -155,6 +159,17 @@ public final class GroupLayout {
 
     public FeatureGroup getGroup() {
         return group;
+    }
+
+    /** Returns a layout that is equal for all {@linkplain FeatureGroup#omitFeatures forms} of a group. No store holds it. */
+    public GroupLayout getNullableForm() {
+        return nullableForm.get();
+    }
+
+    private GroupLayout createNullableForm() {
+        BitSet indexes = new BitSet();
+        indexes.set(0, features.length);
+        return of(group.omitFeatures(indexes));
     }
 
     /** Returns the features in canonical order, which feature indexes refer to. */

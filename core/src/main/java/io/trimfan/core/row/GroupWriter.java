@@ -3,11 +3,15 @@ package io.trimfan.core.row;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.Bytes;
+import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout.SparseSection;
 import io.trimfan.core.value.ElementCodec;
 import io.trimfan.core.value.FeatureValue;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -16,6 +20,9 @@ import java.util.stream.IntStream;
  * call {@link #finish}. After a setter fails, call {@link #reset} to discard the row. Not thread-safe.
  */
 public final class GroupWriter {
+    /** Each set of omitted features is a layout, which every store and root keeps. */
+    private static final int MAX_OMISSION_SET_COUNT = 64;
+
     private final GroupLayout layout;
     private final Feature[] features;
     private final byte[] prefix;
@@ -24,6 +31,7 @@ public final class GroupWriter {
     private final boolean[] missing;
     private final boolean[] noneMissing;
     private final int[] retiredIndexes;
+    private final Map<BitSet, GroupWriter> writersByOmissions = new HashMap<>();
 
     // Where a vector, list or string is staged: the prefix, or its own array if it belongs to the variable section.
     private final byte[][] buffers;
@@ -33,8 +41,8 @@ public final class GroupWriter {
     }
 
     /**
-     * A feature in {@code retiredNames} may be omitted or null although it is not nullable. The layout has no way to express
-     * that, so the row gets zeros or an empty value, which no model may read.
+     * A feature in {@code retiredNames} may be omitted or null although it is not nullable. Such a row gets
+     * {@linkplain FeatureGroup#omitFeatures another layout}, in which the feature is absent.
      */
     public GroupWriter(GroupLayout layout, Set<String> retiredNames) {
         this.layout = layout;
@@ -61,7 +69,7 @@ public final class GroupWriter {
 
     public void setNull(int featureIndex) {
         if (Arrays.binarySearch(retiredIndexes, featureIndex) >= 0) {
-            setPlaceholder(featureIndex);
+            missing[featureIndex] = true;
             return;
         }
         ElementCodec.checkNullable(features[featureIndex]);
@@ -136,16 +144,16 @@ public final class GroupWriter {
      */
     public PackedGroup finish() {
         try {
+            BitSet omitted = new BitSet(0);
             for (int index : retiredIndexes) {
-                if (missing[index]) {
-                    setPlaceholder(index);
-                }
+                omitted.set(index, missing[index]);
+                missing[index] = false;
             }
             int missingIndex = Arrays.mismatch(missing, noneMissing);
             if (missingIndex >= 0) {
                 throw invalidArgument("feature '%s' is missing, and is not nullable", features[missingIndex].name());
             }
-            return new PackedGroup(layout, packRow());
+            return omitted.isEmpty() ? new PackedGroup(layout, packRow()) : packWithout(omitted);
         } finally {
             reset();
         }
@@ -157,10 +165,38 @@ public final class GroupWriter {
         System.arraycopy(required, 0, missing, 0, missing.length);
     }
 
-    private void setPlaceholder(int featureIndex) {
-        Feature feature = features[featureIndex];
-        int length = feature.isVariableLength() ? 0 : Math.max(1, feature.dimension());
-        setValue(featureIndex, FeatureValue.ofEncoded(feature, length, _ -> 0));
+    /** Moves the staged values to a writer of the other layout, whose features have the same indexes. */
+    private PackedGroup packWithout(BitSet omitted) {
+        if (writersByOmissions.size() == MAX_OMISSION_SET_COUNT && !writersByOmissions.containsKey(omitted)) {
+            throw invalidArgument(
+                    "the rows omit more than %d different sets of retired features of group '%s'; omit the same ones in each",
+                    MAX_OMISSION_SET_COUNT, layout.getGroup().name());
+        }
+        GroupWriter target = writersByOmissions.computeIfAbsent(
+                omitted, _ -> new GroupWriter(GroupLayout.of(layout.getGroup().omitFeatures(omitted))));
+        target.reset();
+        for (int index = 0; index < features.length; index++) {
+            if (omitted.get(index) || !layout.isPresent(index, prefix, 0)) {
+                continue;
+            }
+            int targetBit = target.layout.presenceBits[index];
+            if (targetBit >= 0) {
+                Bytes.setBit(target.prefix, targetBit);
+            }
+            if (GroupLayout.isFixed(features[index])) {
+                System.arraycopy(
+                        prefix,
+                        layout.fixedOffsets[index],
+                        target.prefix,
+                        target.layout.fixedOffsets[index],
+                        features[index].getValueSize());
+            } else if (GroupLayout.isSparse(features[index])) {
+                target.sparseElementByBit[targetBit] = sparseElementByBit[layout.presenceBits[index]];
+            } else {
+                target.buffers[index] = buffers[index];
+            }
+        }
+        return new PackedGroup(target.layout, target.packRow());
     }
 
     private void setScalar(int featureIndex, long element) {

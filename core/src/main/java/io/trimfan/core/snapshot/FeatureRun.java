@@ -1,12 +1,16 @@
 package io.trimfan.core.snapshot;
 
+import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.column.Column;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.GroupTrimmer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive features of a signature that belong to one group. Not thread-safe. */
@@ -40,6 +44,8 @@ final class FeatureRun {
     private final String groupName;
     private final @Nullable Column inlineColumn;
     private @Nullable Binding lastBinding;
+    private @Nullable GroupLayout ownLayout;
+    private final Map<GroupLayout, GroupTrimmer> trimmersBySource = new HashMap<>(0);
 
     FeatureRun(List<Feature> features) {
         this(features, null);
@@ -69,6 +75,19 @@ final class FeatureRun {
             lastBinding = new Binding(layout, features);
         }
         return lastBinding;
+    }
+
+    /** Returns the layout of only these features, to which rows of several layouts are converted. */
+    GroupLayout getOwnLayout() {
+        if (ownLayout == null) {
+            ownLayout = GroupLayout.of(new FeatureGroup(scope, groupName, features));
+        }
+        return ownLayout;
+    }
+
+    /** {@code source} must have every feature of this run. */
+    GroupTrimmer getTrimmer(GroupLayout source) {
+        return trimmersBySource.computeIfAbsent(source, _ -> new GroupTrimmer(source, getOwnLayout()));
     }
 
     /** Returns the values of a run that {@link #splitAtInline} made of an inline feature, or null for any other. */

@@ -2,21 +2,21 @@ package io.trimfan.core.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
-import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.Bytes;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.row.GroupReader;
-import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.GroupTrimmer;
 import io.trimfan.core.row.PackedRows;
 import io.trimfan.core.row.Row;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Where one group is, for each user or candidate of a snapshot. */
 final class GroupRows {
-    /** The entities whose group has one layout. There are several only if the store was written under two catalogs. */
+    /** The entities whose group has one layout. There are several if some rows omit retired features. */
     record Variant(GroupLayout layout, BitSet entities) {}
 
     private final List<Variant> variants = new ArrayList<>(1);
@@ -90,14 +90,20 @@ final class GroupRows {
     }
 
     private PackedRows repackRows(int[] entities, FeatureRun run) {
-        GroupLayout layout = GroupLayout.of(new FeatureGroup(run.getScope(), run.getGroupName(), run.getFeatures()));
-        PackedRows repacked = PackedRows.allocateRows(layout, entities.length);
+        PackedRows repacked = PackedRows.allocateRows(run.getOwnLayout(), entities.length);
+        byte[] buffer = new byte[0];
         for (Variant variant : variants) {
             for (int row = 0; row < entities.length; row++) {
                 int entity = entities[row];
                 if (variant.entities().get(entity)) {
-                    GroupReader reader = GroupReader.of(variant.layout(), arrays[entity], offsets[entity]);
-                    repacked.setRow(row, Row.of(0, List.of(PackedGroup.of(layout, reader.toValues()))), 0);
+                    buffer = Bytes.ensureCapacity(
+                            buffer,
+                            (long) Integer.BYTES + GroupTrimmer.getOutputCapacity(arrays[entity], offsets[entity]));
+                    int size = run.getTrimmer(variant.layout())
+                            .trimGroup(arrays[entity], offsets[entity], buffer, Integer.BYTES);
+                    Bytes.setInt(buffer, 0, size);
+                    repacked.arrays()[row] = Arrays.copyOf(buffer, Integer.BYTES + size);
+                    repacked.offsets()[row] = Integer.BYTES;
                 }
             }
         }

@@ -122,7 +122,8 @@ public final class StoreTransfer {
                     || group.features().stream().anyMatch(feature -> catalog.findFeature(feature.name()) != null);
             if (usedLayoutIds.contains(layout.getId())
                     && isDefined
-                    && !catalog.getGroups().contains(group)) {
+                    && catalog.getGroups().stream()
+                            .noneMatch(defined -> defined.matchesStoredGroup(group, catalog.getRetiredNames()))) {
                 throw new TrimfanException(
                         Code.FAILED_PRECONDITION,
                         "the backup does not fit the cluster's catalog, which defines the features of %s group '%s'"

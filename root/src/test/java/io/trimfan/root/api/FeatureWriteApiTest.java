@@ -18,13 +18,18 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.ColdStartRows;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.root.scoring.ScoreResult;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -202,6 +207,30 @@ class FeatureWriteApiTest extends AbstractApiTest {
                 .isEqualTo(200);
         assertThat(api.postJson("/v1/features/update", format.formatted("")).statusCode())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void omittedRetiredFeatureIsAbsentFromDebugInputs() {
+        api.service.catalog = api.service.catalog.withRetiredNames(List.of("age"));
+        assertThat(api.postJson("/v1/features/write", "{\"scope\":\"user\",\"rows\":[{\"id\":1}]}")
+                        .statusCode())
+                .isEqualTo(200);
+        FetchedRows user = FetchedRows.of(1, fetchRows(Scope.USER, 1)[0]);
+        api.service.responder = query -> {
+            ScoreResult result = FakeScoringService.createResult(query);
+            FeatureSnapshot snapshot =
+                    new FeatureSnapshot(user, result.snapshot().candidates(), query.features(), ColdStartRows.NONE);
+            return CompletableFuture.completedFuture(
+                    new ScoreResult(result.requestId(), result.results(), List.of(), snapshot, result.timeline()));
+        };
+
+        JsonNode inputs = parseJson(api.postJson("/v1/score", "{\"user_id\":1,\"candidate_ids\":[2],\"debug\":true}")
+                        .body())
+                .get("debug_inputs")
+                .get(0);
+
+        assertThat(inputs.has("age")).isFalse();
+        assertThat(inputs.get("_absent")).map(JsonNode::asText).contains("age");
     }
 
     private static String formatCall(String path, String body, String connection) {

@@ -41,7 +41,7 @@ final class CheckRun {
         this.cluster = cluster;
         this.history = history;
         client = new StoreClient(cluster, history, deadlineMillis);
-        eventCheck = new EventCheck(client, history, pendingViolations::add);
+        eventCheck = new EventCheck(client, pendingViolations::add);
         workload = new Workload(client, eventCheck, history.shardCount(), new SplittableRandom(seed));
     }
 
@@ -106,7 +106,7 @@ final class CheckRun {
         System.out.println(name);
         long startNanos = System.nanoTime();
         runOrReportFailure(action);
-        eventCheck.reportExpiredReads();
+
         HistoryReport report = new HistoryReport(history, startNanos);
         report.printFigures();
         pendingViolations.addAll(report.findViolations());

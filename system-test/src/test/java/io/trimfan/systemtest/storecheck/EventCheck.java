@@ -35,20 +35,16 @@ final class EventCheck {
 
     private record Expectation(long id, int score, String description, long nanos) {}
 
-    /** A use of a row over 2 s after its expiry. Its write was acknowledged at {@code writeNanos}. */
-    private record ExpiredRead(String root, long id, long writeNanos, long readNanos) {}
-
     private final StoreClient client;
-    private final StoreHistory history;
+
     private final Consumer<Violation> violations;
     private final AtomicLong nextId = new AtomicLong(EntityRange.STREAMS.firstId());
     private final AtomicInteger callCount = new AtomicInteger();
     private final Queue<Expectation> expectations = new ConcurrentLinkedQueue<>();
-    private final Queue<ExpiredRead> expiredReads = new ConcurrentLinkedQueue<>();
 
-    EventCheck(StoreClient client, StoreHistory history, Consumer<Violation> violations) {
+    EventCheck(StoreClient client, Consumer<Violation> violations) {
         this.client = client;
-        this.history = history;
+
         this.violations = violations;
     }
 
@@ -59,16 +55,6 @@ final class EventCheck {
             case 3, 4, 5 -> deliverWithDeletions(id, random);
             case 6 -> deliverWithoutTimes(id, random);
             default -> deliverWithTtl(id, random);
-        }
-    }
-
-    /** Must be called after the faults have ended, because the history lacks a fault until then. */
-    void reportExpiredReads() {
-        for (ExpiredRead read = expiredReads.poll(); read != null; read = expiredReads.poll()) {
-            if (history.isHealthy(read.root, read.writeNanos, read.readNanos)) {
-                reportViolation("%s used candidate %d at %s, 2 s after its expiry"
-                        .formatted(read.root, read.id, StoreHistory.formatTime(read.readNanos)));
-            }
         }
     }
 
@@ -144,13 +130,13 @@ final class EventCheck {
             expectScore(id, CounterEvent.computeScore(List.of(write)), "a short TTL, then " + rewrite);
             return;
         }
-        long startNanos = System.nanoTime();
         sleepFor(SHORT_TTL.dividedBy(2));
         Workload.ROOTS.forEach(root -> readScores(root, List.of(id)));
         sleepFor(SHORT_TTL.dividedBy(2).plus(MAX_EXPIRY_DELAY));
         for (String root : Workload.ROOTS) {
             if (readScores(root, List.of(id))[0] > ABSENT) {
-                expiredReads.add(new ExpiredRead(root, id, startNanos, System.nanoTime()));
+                reportViolation("%s used candidate %d at %s, 2 s after its expiry"
+                        .formatted(root, id, StoreHistory.formatTime(System.nanoTime())));
             }
         }
         expectScore(id, ABSENT, "a short TTL");
