@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.primitives.Bytes;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.ingest.file.CsvQuotes;
 import io.trimfan.ingest.file.CsvStrings;
 import io.trimfan.ingest.file.DecimalMark;
 import io.trimfan.ingest.file.ReadOptions;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -86,6 +88,35 @@ class TextFormatsTest {
                         .error())
                 .contains("corrupt");
         assertSampleRows(load.loadFile(Files.write(file, bytes)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void truncatedCompressedFileIsWrittenUpToItsLastCompleteRow(boolean isGzip, boolean isCsv) throws IOException {
+        load.features = List.of(AGE);
+        String text =
+                isCsv ? "id,age\n1,11\n2,22\n3,3" : "{\"id\":1,\"age\":11}\n{\"id\":2,\"age\":22}\n{\"id\":3,\"age\":3";
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Path file = load.directory.resolve("rows");
+        try (OutputStream output = isGzip ? new GZIPOutputStream(bytes, true) : new ZstdOutputStream(bytes)) {
+            output.write(text.getBytes(UTF_8));
+            output.flush();
+            Files.write(file, bytes.toByteArray());
+        }
+
+        LoadSummary summary = load.loadFile(file);
+
+        assertThat(summary.error()).contains("corrupt");
+        assertThat(summary.writtenRowCount()).isEqualTo(2);
+        assertThat(load.fetchValues(3)).isNull();
+    }
+
+    @Test
+    void rowWithIdBetweenOtherSeparatorsIsNoHeader() throws IOException {
+        load.features = List.of(AGE);
+
+        assertThat(load.loadText("id,age,note\n1,7,x|id|y|z\n2,8,a\n").writtenRowCount())
+                .isEqualTo(2);
     }
 
     @Test

@@ -35,7 +35,7 @@ final class CsvReader implements FeatureFileReader {
     private static final Splitter WHITESPACE_SPLITTER =
             Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
-    private record Header(char separator, long lineNumber, List<String> names) {}
+    private record Header(char separator, long lineNumber, List<String> names, boolean fitsNextRecord) {}
 
     private final Path file;
     private final TextInput input;
@@ -67,7 +67,7 @@ final class CsvReader implements FeatureFileReader {
         separator = header.separator();
         idIndex = Iterables.indexOf(names, options::isIdColumn);
         tokenizer = new CsvTokenizer(
-                input.reader(),
+                input.openReader(),
                 separator,
                 csvQuotes,
                 csvStrings == CsvStrings.NORMALIZED ? new BitSet() : stringColumns);
@@ -91,7 +91,8 @@ final class CsvReader implements FeatureFileReader {
                 CsvRecord record = tokenizer.readRecord();
                 while (record != null && record.lineNumber() <= HEADER_SEARCH_LINES) {
                     if (record.fields().stream().anyMatch(options::isIdColumn)) {
-                        candidates.add(new Header(separator, record.lineNumber(), record.fields()));
+                        candidates.add(new Header(
+                                separator, record.lineNumber(), record.fields(), fitsNextRecord(record, tokenizer)));
                         break;
                     }
                     record = tokenizer.readRecord();
@@ -101,11 +102,24 @@ final class CsvReader implements FeatureFileReader {
             }
         }
         return candidates.stream()
-                .max(Comparator.comparingInt(header -> header.names().size()))
+                .max(Comparator.comparing(Header::fitsNextRecord)
+                        .thenComparingInt(header -> header.names().size()))
                 .orElseThrow(() -> invalidArgument(
                         "expected JSON Lines, Parquet, or CSV whose header has the column '%s' within the first"
                                 + " %d lines; --id-column selects another name",
                         options.idColumn(), HEADER_SEARCH_LINES));
+    }
+
+    /** Tells a header from a row whose text has another separator around the word "id". */
+    private static boolean fitsNextRecord(CsvRecord header, CsvTokenizer tokenizer) throws IOException {
+        try {
+            CsvRecord next = tokenizer.readRecord();
+            return header.fields().size() > 1
+                    && next != null
+                    && next.fields().size() == header.fields().size();
+        } catch (TrimfanException _) {
+            return false;
+        }
     }
 
     private Stream<String> selectNumericFields(CsvRecord record) {

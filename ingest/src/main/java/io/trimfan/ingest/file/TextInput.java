@@ -9,7 +9,9 @@ import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,15 +19,18 @@ import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ProxyReader;
 
 /** The characters of a text file or pipe, which may be compressed. */
-record TextInput(BufferedReader reader, CountingInputStream fileStream, long fileSize) implements Closeable {
+record TextInput(BufferedReader reader, TruncatableStream source, CountingInputStream fileStream, long fileSize)
+        implements Closeable {
     private static final int BUFFER_SIZE = 1 << 16;
 
     static TextInput open(Path file) throws IOException {
         CountingInputStream fileStream = new CountingInputStream(new FileInputStream(file.toFile()));
         try {
-            BufferedInputStream content = decompressStream(new BufferedInputStream(fileStream));
+            TruncatableStream source = new TruncatableStream(decompressStream(new BufferedInputStream(fileStream)));
+            BufferedInputStream content = new BufferedInputStream(source);
             FileSignatures.checkSupported(FileSignatures.peekPrefix(content));
             BOMInputStream text = BOMInputStream.builder()
                     .setInputStream(content)
@@ -34,6 +39,7 @@ record TextInput(BufferedReader reader, CountingInputStream fileStream, long fil
             Charset charset = Charset.forName(requireNonNullElse(text.getBOMCharsetName(), "UTF-8"));
             return new TextInput(
                     new BufferedReader(new InputStreamReader(text, charset), BUFFER_SIZE),
+                    source,
                     fileStream,
                     Files.size(file));
         } catch (IOException | RuntimeException e) {
@@ -42,18 +48,34 @@ record TextInput(BufferedReader reader, CountingInputStream fileStream, long fil
         }
     }
 
-    private static BufferedInputStream decompressStream(BufferedInputStream stream) throws IOException {
+    private static InputStream decompressStream(BufferedInputStream stream) throws IOException {
         String prefix = FileSignatures.peekPrefix(stream);
         if (FileSignatures.isGzip(prefix)) {
-            return new BufferedInputStream(new GZIPInputStream(stream, BUFFER_SIZE));
+            return new GZIPInputStream(stream, BUFFER_SIZE);
         }
-        return FileSignatures.isZstandard(prefix) ? new BufferedInputStream(new ZstdInputStream(stream)) : stream;
+        return FileSignatures.isZstandard(prefix) ? new ZstdInputStream(stream) : stream;
     }
 
-    /** Reads {@code maxLength} characters, or fewer at the end of the file. */
+    /** Returns the remaining characters. It throws in place of the end of a truncated file. */
+    Reader openReader() {
+        return new ProxyReader(reader) {
+            @Override
+            protected void afterRead(int count) throws IOException {
+                if (count < 0) {
+                    source.checkComplete();
+                }
+            }
+        };
+    }
+
+    /** Reads {@code maxLength} characters, or fewer at the end of the file. Throws if a truncated file has no more. */
     String readText(int maxLength) throws IOException {
         char[] characters = new char[maxLength];
-        return new String(characters, 0, IOUtils.read(reader, characters));
+        int length = IOUtils.read(reader, characters);
+        if (length == 0) {
+            source.checkComplete();
+        }
+        return new String(characters, 0, length);
     }
 
     /** Like {@link #readText}, without consuming the characters. */
