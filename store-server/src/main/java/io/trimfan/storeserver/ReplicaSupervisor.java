@@ -202,14 +202,16 @@ final class ReplicaSupervisor implements AutoCloseable {
         RaftReplica current = replica;
         // A replica that fails to open may hold the only copy of a write. Reporting its log as empty would lower
         // the other voters' floors, so it reports none, and counts as down.
+        NodeStatus status = getStatus();
         return new PeerState(
-                getStatus(),
+                status,
                 directory.getDiskId(),
                 directory.getFounderDiskIds(),
                 current == null ? null : current.findLogState(),
                 freeBytes.getAsLong() < directory.getReservedBytes(),
                 monitor.getClock().getOwnMillis(),
-                ChangeRule.VERSION);
+                ChangeRule.VERSION,
+                monitor.findSilenceMs(status.leaderId()));
     }
 
     NodeStatus getStatus() {

@@ -33,6 +33,7 @@ public final class StoreNode implements AutoCloseable {
     private final ReplicaEvents events;
     private final ReplicaSupervisor supervisor;
     private final LocalReplica replica;
+    private final PeerServer peerServer;
 
     /** Returns once the ports are open. The node joins its store and becomes ready in the background. */
     public StoreNode(StoreNodeOptions options) throws IOException {
@@ -55,8 +56,8 @@ public final class StoreNode implements AutoCloseable {
             supervisor = new ReplicaSupervisor(
                     options, directory, () -> freeBytes.applyAsLong(directory), wallClock, peers, events);
             replica = new LocalReplica(directory, supervisor, events);
-            resources.register(
-                    new PeerServer(options.host(), self.peerPort(), options.credentials(), new PeerHandler())::close);
+            peerServer = new PeerServer(options.host(), self.peerPort(), options.credentials(), new PeerHandler());
+            resources.register(peerServer::close);
             resources.register(new StoreServer(
                     HostAndPort.fromParts(options.host(), self.port()), options.credentials(), replica)::close);
             StoreGauges.register(registry, tags, supervisor, directory);
@@ -77,6 +78,11 @@ public final class StoreNode implements AutoCloseable {
 
     public ShardReplica getReplica() {
         return replica;
+    }
+
+    @VisibleForTesting
+    void closePeerPort() {
+        peerServer.close();
     }
 
     /** Hands the leadership to another voter, and stops. */

@@ -6,8 +6,10 @@ import static io.trimfan.storeserver.TestStore.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.trimfan.store.member.StoreMember;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -117,6 +119,39 @@ final class DamagedFileTest {
 
         assertThat(readRevisions(store.getReplica(3), ROW_COUNT)).containsExactly(revision + 1);
         assertThat(store.fetchMetric(3, "replica_restarts_total")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDamagedListOfMembersIsRepaired(boolean isCopyLost) throws IOException {
+        store.takeSnapshotsOften();
+        store.startAll();
+        long revision = store.writeUntilLogIsPurged(ROW_COUNT, 1, 2, 3);
+        int leader = store.awaitLeader();
+        int follower = leader % 3 + 1;
+        store.stopNodes(follower);
+        Path file = store.listFiles(follower, "raft-meta.conf").getFirst();
+        // A peer's ID is field 1, of length 1.
+        flipBit(file, Files.readString(file, StandardCharsets.ISO_8859_1).indexOf("\n\u0001" + (follower % 3 + 1)) + 2);
+        if (isCopyLost) {
+            Files.deleteIfExists(file.getParent().resolveSibling("members"));
+        }
+
+        store.startNodes(follower);
+
+        store.awaitStatus(
+                follower,
+                status -> status.writable()
+                        && status.voting()
+                        && status.selectVoters().stream()
+                                .map(StoreMember::id)
+                                .toList()
+                                .equals(List.of(1, 2, 3)));
+        if (!isCopyLost) {
+            assertThat(store.fetchMetric(follower, "replica_restarts_total")).isZero();
+        }
+        store.stopNodes(leader);
+        writeRows(store.getReplica(follower), ROW_COUNT, revision + 1);
     }
 
     @Test

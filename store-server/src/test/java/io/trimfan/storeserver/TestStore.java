@@ -45,6 +45,7 @@ public final class TestStore implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Path directory;
+    private final List<StoreMember> originalFounders;
     private List<StoreMember> founders;
     private final Map<Integer, StoreMember> members = new HashMap<>();
     private final Map<Integer, StoreNode> nodes = new ConcurrentHashMap<>();
@@ -58,6 +59,7 @@ public final class TestStore implements AutoCloseable {
         this.directory = directory;
         founders = StoreNodeOptions.parseFounders(
                 Stream.generate(TestStore::allocateAddress).limit(founderCount).toList());
+        originalFounders = founders;
         founders.forEach(founder -> members.put(founder.id(), founder));
     }
 
@@ -82,7 +84,7 @@ public final class TestStore implements AutoCloseable {
         members.remove(nodeId);
     }
 
-    /** Writes the address of {@code nodeId} over that of {@code founderId} in {@code --members} for the next starts. */
+    /** Writes the address of {@code nodeId} over that of {@code founderId} in {@code --members} for the next starts of all other nodes. */
     void overwriteFounderAddress(int founderId, int nodeId) {
         String address = getOptions(nodeId).self().formatAddress();
         founders = StoreNodeOptions.parseFounders(founders.stream()
@@ -128,7 +130,14 @@ public final class TestStore implements AutoCloseable {
     public StoreNodeOptions getOptions(int nodeId) {
         StoreMember self = members.computeIfAbsent(nodeId, _ -> StoreMember.parse(nodeId, 0, allocateAddress(), false));
         return new StoreNodeOptions(
-                self, founders, getDirectory(nodeId), "127.0.0.1", credentials, 16 << 20, snapshotBytes, voteGuard);
+                self,
+                self.voter() && !founders.contains(self) ? originalFounders : founders,
+                getDirectory(nodeId),
+                "127.0.0.1",
+                credentials,
+                16 << 20,
+                snapshotBytes,
+                voteGuard);
     }
 
     /** Starts the founders, and waits until they can write. */
@@ -166,6 +175,11 @@ public final class TestStore implements AutoCloseable {
 
     public void stopNodes(int... nodeIds) {
         IntStream.of(nodeIds).forEach(nodeId -> nodes.remove(nodeId).close());
+    }
+
+    /** The node's own connections continue to work. */
+    void closePeerPort(int nodeId) {
+        nodes.get(nodeId).closePeerPort();
     }
 
     public void awaitWritable(int... nodeIds) {

@@ -76,15 +76,33 @@ public final class Membership {
                 .toList();
     }
 
-    /** Asks the leader to add {@code self} as a listener. Never blocks. */
+    /** Asks the leader to add {@code self} as a listener, or to call it at its new address. Never blocks. */
     void requestJoin(StoreMember self, int leaderId) {
         joinExecutor.execute(
                 () -> peers.callNode(leaderId, PeerMethod.ADD_LISTENER, Json.toBytes(self), CHANGE_TIMEOUT));
     }
 
-    /** Ratis adds the listener once it has caught up, even if this call has timed out by then. */
+    /**
+     * Ratis adds the listener once it has caught up, even if this call has timed out by then. A member that does not
+     * respond at its listed address only gets the new one.
+     */
     public void addListener(StoreMember listener) {
         List<StoreMember> members = listMembers();
+        for (StoreMember member : members) {
+            if (member.id() != listener.id()
+                    && MemberAddresses.haveSameAddress(member, listener)
+                    && isResponsive(member.id())) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "node %d advertises %s, which is the address of node %d",
+                        listener.id(),
+                        listener.formatAddress(),
+                        member.id());
+            }
+        }
+        if (!isResponsive(listener.id())) {
+            peers.moveMember(listener);
+        }
         if (members.stream().anyMatch(member -> member.id() == listener.id())) {
             return;
         }
@@ -123,6 +141,13 @@ public final class Membership {
                     Code.FAILED_PRECONDITION, "new=%d is not a listener that has caught up with this shard", newId);
         }
         replaceMembers(members, replaced);
+    }
+
+    private boolean isResponsive(int nodeId) {
+        return nodeId == ShardPeers.toNodeId(division.getId())
+                || sender.getFollowers().stream()
+                        .anyMatch(follower -> ShardPeers.toNodeId(follower.getId()) == nodeId
+                                && follower.getLastRpcResponseTime().elapsedTimeMs() < MAX_SILENCE.toMillis());
     }
 
     private boolean isCaughtUp(int nodeId) {

@@ -25,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -40,6 +41,7 @@ public final class PeerMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_HEALTHY_AGE = Duration.ofSeconds(3);
+    private static final Duration MAX_RECENT_AGE = Duration.ofSeconds(1);
     private static final Duration LEGACY_VOTER_TIMEOUT = Duration.ofSeconds(10);
     private static final double WARNINGS_PER_SECOND = 1.0 / 30;
 
@@ -51,6 +53,12 @@ public final class PeerMonitor {
     private final PeerClient peers;
     private final ReplicaEvents events;
     private final ShardClock clock;
+    private final MemberAddresses addresses;
+    private final long creationNanos = System.nanoTime();
+
+    private record Response(PeerState state, long arrivalNanos) {}
+
+    private final Map<Integer, Response> responsesByNodeId = new ConcurrentHashMap<>();
 
     /** For each shard, the status with the highest applied index, whose list of that shard's members is the newest. */
     private final Map<Integer, NodeStatus> newestStatuses = new ConcurrentHashMap<>();
@@ -69,6 +77,7 @@ public final class PeerMonitor {
         this.peers = peers;
         this.events = events;
         this.clock = clock;
+        addresses = new MemberAddresses(options);
     }
 
     /**
@@ -109,6 +118,13 @@ public final class PeerMonitor {
         listMembers(identity.shard())
                 .filter(member -> !member.voter() && getRuleVersion(member) < ChangeRule.VERSION)
                 .forEach(targets::add);
+        // Only the leader hears from a voter that has moved to an address outside --members.
+        listRecentStates()
+                .flatMap(state -> state.status().selectVoters().stream())
+                .filter(voter -> voter.shard() == identity.shard()
+                        && voter.id() > options.founders().size())
+                .filter(voter -> voter.id() != identity.nodeId() && !targets.contains(voter))
+                .forEachOrdered(targets::add);
         int otherShard = Math.floorMod(roundCount.incrementAndGet(), identity.shardCount());
         if (otherShard != identity.shard()) {
             List<StoreMember> voters = listTargets(otherShard);
@@ -117,7 +133,11 @@ public final class PeerMonitor {
         for (StoreMember target : targets) {
             Tasks.EXECUTOR.execute(() -> fetchState(target).ifPresent(state -> {
                 UUID storeId = state.status().storeId();
+                if (identity.storeId().equals(storeId)) {
+                    recordAddress(target, state.status());
+                }
                 if (identity.storeId().equals(storeId) && state.status().nodeId() != identity.nodeId()) {
+                    responsesByNodeId.put(state.status().nodeId(), new Response(state, System.nanoTime()));
                     if (peers.isLegacy(target) && isOwnVoter(state.status().nodeId())) {
                         legacyVoterNanos = startNanos;
                     }
@@ -131,6 +151,45 @@ public final class PeerMonitor {
                 }
             }));
         }
+    }
+
+    /** Another node's {@code --members} may name a founder by an address that is not meant for this one. */
+    private void recordAddress(StoreMember target, NodeStatus status) {
+        if (target.id() > options.founders().size() || options.founders().contains(target)) {
+            addresses.recordAddress(StoreMember.parse(status.nodeId(), status.shard(), target.formatAddress(), false));
+        }
+    }
+
+    MemberAddresses getAddresses() {
+        return addresses;
+    }
+
+    private Stream<PeerState> listRecentStates() {
+        return responsesByNodeId.values().stream()
+                .filter(response -> System.nanoTime() - response.arrivalNanos < MAX_RECENT_AGE.toNanos())
+                .map(Response::state);
+    }
+
+    /** Returns the states of this shard's other voters if all of them have just responded, and otherwise none. */
+    List<PeerState> listOtherVoterStates() {
+        List<PeerState> states = listRecentStates()
+                .filter(state -> isOwnVoter(state.status().nodeId()))
+                .toList();
+        long otherVoterCount = listMembers(options.self().shard())
+                .filter(member ->
+                        member.voter() && member.id() != options.self().id())
+                .count();
+        return states.size() == otherVoterCount ? states : List.of();
+    }
+
+    /** Returns how long a node has not responded to a poll, or null for this node and for none. */
+    public @Nullable Long findSilenceMs(@Nullable Integer nodeId) {
+        if (nodeId == null || nodeId == options.self().id()) {
+            return null;
+        }
+        Response response = responsesByNodeId.get(nodeId);
+        return TimeUnit.NANOSECONDS.toMillis(
+                System.nanoTime() - (response == null ? creationNanos : response.arrivalNanos));
     }
 
     private boolean isOwnVoter(int nodeId) {

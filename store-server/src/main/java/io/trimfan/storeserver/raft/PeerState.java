@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lowOnSpace whether less than the reserve of the node's disk is free
  * @param clockMillis the node's wall clock, or null if it has rule version 1
  * @param ruleVersion the latest {@link io.trimfan.core.change.ChangeRule#VERSION} that the node can apply, or null for 1
+ * @param leaderSilenceMs how long the node's leader has not responded to its polls, or null if it follows none
  */
 public record PeerState(
         NodeStatus status,
@@ -22,4 +23,5 @@ public record PeerState(
         @Nullable LogState log,
         boolean lowOnSpace,
         @Nullable Long clockMillis,
-        @Nullable Integer ruleVersion) {}
+        @Nullable Integer ruleVersion,
+        @Nullable Long leaderSilenceMs) {}

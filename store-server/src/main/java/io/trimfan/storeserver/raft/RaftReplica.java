@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -52,7 +53,9 @@ public final class RaftReplica implements AutoCloseable {
 
     private final StoreMember self;
     private final NodeIdentity identity;
+    private final PeerMonitor monitor;
     private final VoteGuard guard;
+    private final VoterListCheck voterListCheck = new VoterListCheck();
     private final ProofTracker proofs;
     private final ShardPeers peers;
     private final ShardStateMachine stateMachine;
@@ -78,12 +81,17 @@ public final class RaftReplica implements AutoCloseable {
             ReplicaEvents events)
             throws IOException {
         this.identity = identity;
+        this.monitor = monitor;
         self = options.self();
         guard = new VoteGuard(self.id(), options.voteGuard());
         proofs = new ProofTracker(events::reportProgress);
-        peers = new ShardPeers(identity, options.founders(), client);
+        peers = new ShardPeers(identity, monitor.getAddresses(), client);
+        MemberListFile memberListFile =
+                new MemberListFile(raftDirectory.resolve(identity.storeId().toString()));
+        memberListFile.repairOriginal();
         AppliedIndexFile appliedIndexFile = options.founders().size() == 1 ? new AppliedIndexFile(raftDirectory) : null;
-        StateMachineListener listener = new StateMachineListener(proofs, appliedIndexFile, events, client, failure);
+        StateMachineListener listener =
+                new StateMachineListener(proofs, appliedIndexFile, memberListFile, events, client, failure);
         stateMachine = new ShardStateMachine(rowsDirectory, options.cacheBytes(), listener);
         sender = new RaftSender(peers, guard, new ReplicaVerifier(stateMachine, listener::onFailure));
         division =
@@ -101,6 +109,7 @@ public final class RaftReplica implements AutoCloseable {
     private record StateMachineListener(
             ProofTracker proofs,
             @Nullable AppliedIndexFile appliedIndexFile,
+            MemberListFile memberListFile,
             ReplicaEvents events,
             PeerClient client,
             AtomicReference<@Nullable Throwable> failure)
@@ -135,6 +144,15 @@ public final class RaftReplica implements AutoCloseable {
         }
 
         @Override
+        public void onMembersStored(LogEntryProto entry) {
+            try {
+                memberListFile.saveCopy(entry);
+            } catch (IOException e) {
+                onFailure(e);
+            }
+        }
+
+        @Override
         public void onFailure(Throwable cause) {
             failure.compareAndSet(null, cause);
         }
@@ -153,9 +171,19 @@ public final class RaftReplica implements AutoCloseable {
             sender.confirmFollowers(
                     Maps.filterValues(statuses, status -> Objects.equals(status.leaderId(), self.id()))::containsKey);
         }
+        LogState ownState = round.states().get(self.id());
+        if (ownState != null && voterListCheck.detectMismatch(ownState, leader.state())) {
+            failure.compareAndSet(
+                    null,
+                    new IllegalStateException("this replica has the voters %s, but the leader has %s"
+                            .formatted(ownState.voterSets(), leader.state().voterSets())));
+        }
         NodeStatus leaderStatus = requireNonNull(statuses.get(leader.nodeId()));
+        // The others take the address of a founder that is a voter from their own --members.
         if (leaderStatus.members().stream()
-                .noneMatch(member -> member.id() == self.id() && member.shard() == self.shard())) {
+                .noneMatch(member -> member.id() == self.id()
+                        && member.shard() == self.shard()
+                        && ((member.voter() && self.voter()) || MemberAddresses.haveSameAddress(member, self)))) {
             leaderStatus.selectVoters().forEach(peers::addMember);
             membership.requestJoin(self, leader.nodeId());
         }
@@ -175,7 +203,7 @@ public final class RaftReplica implements AutoCloseable {
         }
         sender.sendHeartbeats();
         sender.checkJoiningMembers();
-        handover.checkDisk();
+        handover.checkFitness(proofs.getAppliedIndex(), monitor.listOtherVoterStates());
         membership.removeUnresponsiveListeners();
         snapshots.takeSnapshotIfDue();
     }

@@ -231,7 +231,7 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
 
     @Override
     public void addRaftPeers(Collection<RaftPeer> newPeers) {
-        newPeers.forEach(peer -> peers.addMember(peers.toMember(peer, false)));
+        newPeers.forEach(peer -> peers.addMember(peers.parsePeer(peer)));
     }
 
     /** The calls of this class throw only checked exceptions, so any other comes from reading the snapshot. */

@@ -8,7 +8,6 @@ import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.peer.PeerMethod;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -18,13 +17,13 @@ import org.apache.ratis.protocol.RaftPeerId;
 /** The other members of a node's shard: their addresses, their form in Ratis, and calls to them. Thread-safe. */
 final class ShardPeers {
     private final NodeIdentity identity;
-    private final List<StoreMember> founders;
+    private final MemberAddresses addresses;
     private final PeerClient client;
     private final Map<Integer, StoreMember> membersById = new ConcurrentHashMap<>();
 
-    ShardPeers(NodeIdentity identity, List<StoreMember> founders, PeerClient client) {
+    ShardPeers(NodeIdentity identity, MemberAddresses addresses, PeerClient client) {
         this.identity = identity;
-        this.founders = founders;
+        this.addresses = addresses;
         this.client = client;
     }
 
@@ -44,22 +43,35 @@ final class ShardPeers {
                 .build();
     }
 
-    /** A founder's address comes from the options and not from the log, so that it can change. */
+    /** Returns the member at its current address. */
     StoreMember toMember(RaftPeer peer, boolean voter) {
-        int nodeId = toNodeId(peer.getId());
-        return nodeId <= founders.size()
-                ? founders.get(nodeId - 1).withVoter(voter)
-                : StoreMember.parse(nodeId, identity.shard(), peer.getAddress(), voter);
+        StoreMember member = addresses.findMember(toNodeId(peer.getId()));
+        return (member != null ? member : parsePeer(peer)).withVoter(voter);
     }
 
+    StoreMember parsePeer(RaftPeer peer) {
+        return StoreMember.parse(toNodeId(peer.getId()), identity.shard(), peer.getAddress(), false);
+    }
+
+    /** Takes a member as the log or the leader lists it. */
     void addMember(StoreMember member) {
-        membersById.put(member.id(), member);
+        StoreMember previous = membersById.put(member.id(), member);
+        if (previous != null && !MemberAddresses.haveSameAddress(previous, member)) {
+            addresses.forgetAddress(member.id());
+        }
+    }
+
+    /** Takes the address that a member itself has announced. */
+    void moveMember(StoreMember member) {
+        addMember(member);
+        addresses.recordAddress(member);
     }
 
     /** See {@link PeerClient#call}. */
     @CanIgnoreReturnValue
     byte[] callNode(int nodeId, PeerMethod method, byte[] body, Duration timeout) {
-        StoreMember member = nodeId <= founders.size() ? founders.get(nodeId - 1) : membersById.get(nodeId);
+        StoreMember current = addresses.findMember(nodeId);
+        StoreMember member = current != null ? current : membersById.get(nodeId);
         if (member == null) {
             throw new TrimfanException(Code.UNAVAILABLE, "the address of store node %d is not known yet", nodeId);
         }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -40,6 +41,9 @@ public final class ShardStateMachine extends BaseStateMachine {
         void onSnapshotInstalled();
 
         void onLeaderChanged(RaftPeerId leaderId);
+
+        /** Ratis has stored {@code entry}, which lists the members. This method may wait for the disk. */
+        void onMembersStored(LogEntryProto entry);
 
         /** The log or the database has failed, and the replica cannot continue. */
         void onFailure(Throwable cause);
@@ -268,6 +272,15 @@ public final class ShardStateMachine extends BaseStateMachine {
     @Override
     public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leaderId) {
         listener.onLeaderChanged(leaderId);
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        listener.onMembersStored(LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setConfigurationEntry(configuration)
+                .build());
     }
 
     @Override
