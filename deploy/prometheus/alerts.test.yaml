@@ -115,3 +115,25 @@ tests:
         exp_samples:
           - {labels: '{alertname="TrimfanNoRoot"}', value: 1}
           - {labels: '{alertname="TrimfanNodeDown"}', value: 1}
+
+  # The reasons for unscored candidates add up, and a shard whose nodes have all stopped has no series.
+  - interval: 1m
+    input_series:
+      - series: trimfan_root_responses_total{instance="r0"}
+        values: 0+1000x10
+      - series: trimfan_root_candidates_total{model="click",version="1"}
+        values: 0+1000x10
+      - series: trimfan_root_unscored_candidates_total{model="click",version="1",reason="ENTITY_NOT_FOUND"}
+        values: 0+9x10
+      - series: trimfan_root_unscored_candidates_total{model="click",version="1",reason="GROUP_NOT_WRITTEN"}
+        values: 0+9x10
+      - series: trimfan_store_writable{instance="store-1",shard="0"}
+        values: 1+0x3 stale
+      - series: trimfan_store_writable{instance="store-2",shard="1"}
+        values: 1+0x10
+    promql_expr_test:
+      - expr: group by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TrimfanUnscoredCandidates"}', value: 1}
+          - {labels: '{alertname="TrimfanStoreUnwritable",shard="0"}', value: 1}

@@ -21,13 +21,12 @@ groups:
 
       - alert: TrimfanUnscoredCandidates
         expr: >-
-          sum by (model, version, reason) (rate(trimfan_root_unscored_candidates_total[2m]))
-          / on (model, version) group_left
-          sum by (model, version) (rate(trimfan_root_candidates_total[2m])) > 0.01
+          sum by (model, version) (rate(trimfan_root_unscored_candidates_total[2m]))
+          / sum by (model, version) (rate(trimfan_root_candidates_total[2m])) > 0.01
         for: 2m
         labels: {severity: critical, promise: "2"}
         annotations:
-          summary: "{{ $labels.model }} version {{ $labels.version }} leaves over 1% unscored: {{ $labels.reason }}."
+          summary: "{{ $labels.model }} version {{ $labels.version }} leaves over 1% of candidates unscored."
 
       # Promise 3: inside the deadline, a response covers all partitions or lists the missing ones.
       - alert: TrimfanLateResponses
@@ -87,8 +86,11 @@ groups:
         annotations:
           summary: A root has no healthy replica of a partition.
 
+      # A shard whose nodes have all stopped has no series, so the second part looks a day back.
       - alert: TrimfanStoreUnwritable
-        expr: max by (shard) (trimfan_store_writable) == 0
+        expr: >-
+          max by (shard) (trimfan_store_writable) == 0
+          or (max by (shard) (max_over_time(trimfan_store_writable[1d])) unless max by (shard) (trimfan_store_writable))
         for: 30s
         labels: {severity: critical}
         annotations:

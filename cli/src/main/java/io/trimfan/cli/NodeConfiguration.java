@@ -1,7 +1,6 @@
 package io.trimfan.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.YamlFiles;
 import java.nio.file.Path;
@@ -51,7 +50,9 @@ final class NodeConfiguration implements IDefaultValueProvider {
         }
         String key = toKey(option);
         String environmentValue = System.getenv("TRIMFAN_" + key.toUpperCase(Locale.ROOT));
-        return environmentValue != null ? environmentValue : fileValues.get(key);
+        String value = environmentValue != null ? environmentValue : fileValues.get(key);
+        // Picocli would interpolate the value, which it does not do for a flag.
+        return value == null ? null : value.replace("$", "$$");
     }
 
     private static Map<String, String> readFile(Path file, CommandSpec command) {
@@ -60,7 +61,7 @@ final class NodeConfiguration implements IDefaultValueProvider {
                 .filter(key -> !key.equals("help") && !key.equals("config"))
                 .toList();
         Map<String, String> values = new HashMap<>();
-        YamlFiles.read(file, ObjectNode.class).forEachEntry((key, value) -> {
+        YamlFiles.readAsText(file).forEachEntry((key, value) -> {
             if (!knownKeys.contains(key)) {
                 throw TrimfanException.invalidArgument(
                         "%s has unknown key '%s', expected one of %s", file, key, knownKeys);

@@ -1,6 +1,7 @@
 package io.trimfan.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
@@ -77,6 +78,22 @@ class MainTest {
                         .execute(arguments))
                 .isNotZero();
         assertThat(error.toString()).contains(expectedMessage).doesNotContain("\tat ");
+    }
+
+    @Test
+    void configurationFileKeepsTheTextOfItsValues() throws IOException {
+        CommandSpec leaf =
+                parseNodeCommand("leaf", "{port: 1, id: 1.10, partition: 010, registry: 'a$$b${user.name}:2181'}");
+
+        assertThat(leaf.findOption("--id").<String>getValue()).isEqualTo("1.10");
+        assertThat(leaf.findOption("--partition").<String>getValue()).isEqualTo("010");
+        assertThat(leaf.findOption("--registry").<String>getValue()).isEqualTo("a$$b${user.name}:2181");
+    }
+
+    @Test
+    void configurationFileHasOneDocument() {
+        assertThatThrownBy(() -> parseNodeCommand("leaf", "{id: a, partition: p0, registry: 'a:1'}\n---\nport: 1\n"))
+                .hasStackTraceContaining("more than one YAML document");
     }
 
     private CommandSpec parseNodeCommand(String role, String configuration, String... flags) throws IOException {

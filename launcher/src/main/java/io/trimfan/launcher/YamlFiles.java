@@ -1,9 +1,13 @@
 package io.trimfan.launcher;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
@@ -16,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 
 /** Reads and writes YAML files with the conventions of {@link Json}. */
 public final class YamlFiles {
@@ -29,12 +34,32 @@ public final class YamlFiles {
     private YamlFiles() {}
 
     public static <T> T read(Path file, Class<T> type) {
-        try {
-            JsonNode tree = MAPPER.readTree(Files.readAllBytes(file));
-            if (tree.isNull() || tree.isMissingNode()) {
-                throw TrimfanException.invalidArgument("%s is empty", file);
+        return read(file, type, /* keepsText= */ false);
+    }
+
+    /** Like {@link #read}, but a number is its text in the file, such as {@code 1.10} or {@code 010}. */
+    public static ObjectNode readAsText(Path file) {
+        return read(file, ObjectNode.class, /* keepsText= */ true);
+    }
+
+    private static <T> T read(Path file, Class<T> type, boolean keepsText) {
+        try (JsonParser parser = MAPPER.createParser(Files.readAllBytes(file));
+                TokenBuffer tokens = new TokenBuffer(MAPPER, false)) {
+            while (parser.nextToken() != null) {
+                if (keepsText && parser.currentToken().isNumeric()) {
+                    tokens.writeString(parser.getText());
+                } else {
+                    tokens.copyCurrentEvent(parser);
+                }
             }
-            return Json.MAPPER.treeToValue(tree, type);
+            List<JsonNode> documents = MAPPER.readValues(tokens.asParser(), JsonNode.class).readAll().stream()
+                    .filter(tree -> !tree.isNull() && !tree.equals(TextNode.valueOf("")))
+                    .toList();
+            if (documents.size() != 1) {
+                throw TrimfanException.invalidArgument(
+                        "%s %s", file, documents.isEmpty() ? "is empty" : "has more than one YAML document");
+            }
+            return Json.MAPPER.treeToValue(documents.getFirst(), type);
         } catch (JsonMappingException e) {
             throw TrimfanException.invalidArgument("%s is invalid: %s", file, JsonErrors.describeCause(e));
         } catch (JsonProcessingException e) {

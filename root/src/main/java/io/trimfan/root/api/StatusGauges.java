@@ -6,10 +6,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.root.scoring.RootStatus;
 import io.trimfan.root.scoring.RootStatus.Health;
-import io.trimfan.root.scoring.RootStatus.PartitionStatus;
+import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
 import io.trimfan.root.scoring.ScoringService;
-import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of the status page that alert rules need, as gauges that are computed on each scrape. */
 final class StatusGauges {
@@ -20,7 +20,7 @@ final class StatusGauges {
                 .description("Partitions with a model and no healthy replica")
                 .register(registry);
         Gauge.builder("trimfan.root.unconverged.leaves", () -> countUnconvergedLeaves(service.getStatus()))
-                .description("Leaves that serve another version than their deployment selects")
+                .description("Leaves that serve another model or version than their deployment selects")
                 .register(registry);
     }
 
@@ -35,13 +35,15 @@ final class StatusGauges {
     private static long countUnconvergedLeaves(RootStatus status) {
         Map<String, Deployment> deployments = Maps.uniqueIndex(status.deployments(), Deployment::model);
         return status.partitions().stream()
-                .map(PartitionStatus::replicas)
-                .flatMap(List::stream)
-                .filter(replica -> {
-                    Deployment deployment = deployments.get(replica.model());
-                    return deployment != null
-                            && !deployment.selectVersion(replica.leafId()).equals(replica.version());
-                })
+                .flatMap(partition -> partition.replicas().stream()
+                        .filter(replica -> isUnconverged(replica, deployments.get(partition.model()))))
                 .count();
+    }
+
+    private static boolean isUnconverged(ReplicaStatus replica, @Nullable Deployment deployment) {
+        return deployment != null
+                && replica.model() != null
+                && !(deployment.model().equals(replica.model())
+                        && deployment.selectVersion(replica.leafId()).equals(replica.version()));
     }
 }

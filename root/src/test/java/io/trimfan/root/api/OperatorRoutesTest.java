@@ -86,6 +86,17 @@ class OperatorRoutesTest extends AbstractApiTest {
                 .contains(ScoringGrpc.SERVICE_NAME, FeaturesGrpc.SERVICE_NAME);
     }
 
+    @Test
+    void leafThatServesAReplacedModelIsUnconverged() {
+        RootStatus before = api.service.status;
+        RootStatus.PartitionStatus reassigned = new RootStatus.PartitionStatus(
+                "p1", "share", before.partitions().get(1).replicas());
+        api.service.status = new RootStatus(
+                "r0", "c1", true, true, before.traffic(), List.of(reassigned), before.deployments(), List.of());
+
+        assertThat(api.fetchPath("/metrics").body()).contains("trimfan_root_unconverged_leaves 2.0");
+    }
+
     private ServingStatus checkHealth(String service) {
         return HealthGrpc.newBlockingStub(api.channel)
                 .check(HealthCheckRequest.newBuilder().setService(service).build())
