@@ -149,6 +149,7 @@ class TextFormatsTest {
     @ValueSource(
             strings = {
                 "id,age,caption\n1,7,\"sun, sea\nand, of course, sand\"\n",
+                "id,age,caption\n1,7,\"Lisbon\n2020, sun, sea\"\n",
                 "caption,id,age\n\"sun\nsea\",1,7\n",
                 "id,age,embedding\n1,7,\"[1,\n2,3,\n4,5,6]\"\n"
             })

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.feature.Feature;
@@ -157,7 +158,7 @@ final class CsvReader implements FeatureFileReader {
         long rowCount = String.join(String.valueOf(separator), record.fields())
                 .lines()
                 .map(Splitter.on(separator).trimResults()::splitToList)
-                .filter(fields -> fields.size() >= names.size() && Longs.tryParse(fields.get(idIndex)) != null)
+                .filter(fields -> resemblesRow(fields, record.fields()))
                 .count();
         if (rowCount > 1) {
             throw invalidArgument(
@@ -165,6 +166,19 @@ final class CsvReader implements FeatureFileReader {
                             + " --csv-quotes literal if quotes are text, or --csv-quotes standard if they enclose one field",
                     record.lineNumber(), rowCount);
         }
+    }
+
+    /** Whether a line has an ID, and numbers in the features for which {@code recordFields} has them. */
+    private boolean resemblesRow(List<String> fields, List<String> recordFields) {
+        return fields.size() == names.size()
+                && Longs.tryParse(fields.get(idIndex)) != null
+                && IntStream.range(0, Math.min(fields.size(), recordFields.size()))
+                        .filter(index -> slots[index] != ColumnResolver.IGNORED && !stringColumns.get(index))
+                        .filter(index -> Doubles.tryParse(recordFields.get(index)) != null)
+                        .mapToObj(fields::get)
+                        .allMatch(field -> NULL_TEXTS.contains(field)
+                                || field.equalsIgnoreCase("NaN")
+                                || ARRAY_CHARACTERS.matchesAllOf(field));
     }
 
     private static boolean isNumberArray(String field) {

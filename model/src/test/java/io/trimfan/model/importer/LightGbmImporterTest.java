@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LightGbmImporterTest {
     private static final String MODEL = """
@@ -177,6 +178,12 @@ class LightGbmImporterTest {
     void columnWithFractionalThresholdHasNoList() {
         String model = MODEL.replace("threshold=0.5", "threshold=0.37");
         assertThat(resolveText(model.replace("null", "[[7, 8]]"))).isEqualTo(importText(model));
+    }
+
+    @Test
+    @ExpectedToFail("K29: an ordered category in a saved Dataset looks like a column of counts")
+    void namedColumnOfSmallIntegersWithoutListsRequiresDecision() {
+        assertNewFileRefused(MODEL.replace("[0:1] [0:1]", "[0:4] [0:1]"), "--stored-categories=codes");
     }
 
     @Test

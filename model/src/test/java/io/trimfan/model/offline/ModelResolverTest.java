@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ImportOptions.Trees;
 import io.trimfan.core.deployment.ImportOptions.Zeros;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.model.Model;
 import io.trimfan.model.offline.ModelResolver.Resolution;
 import io.trimfan.model.testing.ModelFixture;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ModelResolverTest {
     private static final ModelFixture CONTINUED = ModelFixture.of("ambiguous/xgb-continued-training");
@@ -98,6 +101,18 @@ class ModelResolverTest {
         ModelResolver resolver = createResolver(fixture, ImportOptions.of(Zeros.VALUE));
         assertThatThrownBy(() -> resolver.resolveModel(createVerifier(fixture)))
                 .hasMessageContaining("verification failed");
+    }
+
+    @Test
+    @ExpectedToFail("K30: the file of a data frame with missing=0 equals that of one with nulls")
+    void refusesNullableFeaturesThatWereTrainedWithZeroAsMissing() throws IOException {
+        ModelFixture fixture = ModelFixture.of("ambiguous/xgb-missing-zero");
+        Catalog catalog = Catalog.of(fixture.readCatalog().getFeatures().stream()
+                .map(Feature::asNullable)
+                .toList());
+
+        assertThat(new ModelResolver(fixture.readArtifact(), catalog, ImportOptions.DEFAULT).getAmbiguities())
+                .isNotEmpty();
     }
 
     @Test
