@@ -3,6 +3,7 @@ package io.trimfan.launcher;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.node.Credentials;
+import io.trimfan.store.backend.StoreUri;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,14 +42,34 @@ public record ClusterFile(
         return new ClusterFile(FORMAT_VERSION, registry, featureStore, roots, credentials);
     }
 
-    /** Reads {@code file}, resolving a relative {@code credentials} path against the file's directory. */
+    /** Reads {@code file}, resolving a relative path of {@code credentials} or of a SQLite store against the file's directory. */
     public static ClusterFile read(Path file) {
         ClusterFile content = YamlFiles.read(file, ClusterFile.class);
-        if (content.credentials == null) {
-            return content;
+        Path directory = file.toAbsolutePath().resolveSibling("");
+        return of(
+                content.registry,
+                StoreUri.resolvePath(content.featureStore, directory),
+                content.roots,
+                content.credentials == null
+                        ? null
+                        : directory.resolve(content.credentials).toString());
+    }
+
+    /**
+     * Returns the store's URI in {@code file}. A relative SQLite path must lead to a file, since the roots may have resolved it
+     * against another directory.
+     */
+    public static String readStoreUri(Path file) {
+        String uri = read(file).featureStore;
+        if (!uri.equals(YamlFiles.read(file, ClusterFile.class).featureStore)) {
+            try {
+                StoreUri.checkExists(uri);
+            } catch (TrimfanException e) {
+                throw TrimfanException.invalidArgument(
+                        "%s; give feature_store in %s the absolute path that the roots use", e.getMessage(), file);
+            }
         }
-        Path credentialsFile = file.toAbsolutePath().resolveSibling(content.credentials);
-        return of(content.registry, content.featureStore, content.roots, credentialsFile.toString());
+        return uri;
     }
 
     /** Returns a client for the nodes' HTTP endpoints, which trusts the cluster's certificate authority. */

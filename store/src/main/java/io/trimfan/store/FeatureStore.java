@@ -10,19 +10,21 @@ import io.trimfan.core.row.Row;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.ShardState;
+import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.replicated.ReplicatedBackend;
 import io.trimfan.store.replicated.ReplicatedUri;
 import io.trimfan.store.sqlite.SqliteBackend;
+import io.trimfan.store.valkey.ClusterConnection;
 import io.trimfan.store.valkey.ValkeyBackend;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of users and candidates. Thread-safe. Only {@link #open} and {@link #close} block.
+ * The rows of users and candidates. Thread-safe. Only the static methods and {@link #close} block.
  *
  * <p>Futures complete on the store's own threads, so their callbacks must not block. They fail with a {@link
  * TrimfanException}. One instance applies the writes and deletions of an entity in call order. Each is atomic per entity; a
@@ -42,14 +44,35 @@ public interface FeatureStore extends AutoCloseable {
      * or {@code redis[s]://HOST:PORT}. A valid URI holds no secret. Only the first kind uses {@code credentials}.
      */
     static FeatureStore open(String uri, Credentials credentials) {
-        if (uri.startsWith(ReplicatedUri.PREFIX)) {
-            return new BackedFeatureStore(ReplicatedBackend.open(ReplicatedUri.parse(uri), credentials));
+        return new BackedFeatureStore(openBackend(uri, credentials));
+    }
+
+    /**
+     * Blocks until the store at {@code uri}, which may be a Valkey or Redis Cluster, durably has a {@link
+     * io.trimfan.store.backend.WriteFence}, or none. Returns whether it had one.
+     */
+    @CanIgnoreReturnValue
+    static boolean setFenced(String uri, Credentials credentials, boolean fenced) {
+        if (!uri.startsWith(ReplicatedUri.PREFIX) && StoreUri.parse(uri) instanceof StoreUri.Valkey valkey) {
+            try (ClusterConnection cluster = ClusterConnection.open(valkey).orElse(null)) {
+                if (cluster != null) {
+                    return cluster.setFenced(fenced);
+                }
+            }
         }
-        return new BackedFeatureStore(
-                switch (StoreUri.parse(uri)) {
-                    case StoreUri.Sqlite sqlite -> SqliteBackend.open(sqlite.file());
-                    case StoreUri.Valkey valkey -> ValkeyBackend.open(valkey);
-                });
+        try (StoreBackend backend = openBackend(StoreUri.checkExists(uri), credentials)) {
+            return backend.setFenced(fenced);
+        }
+    }
+
+    private static StoreBackend openBackend(String uri, Credentials credentials) {
+        if (uri.startsWith(ReplicatedUri.PREFIX)) {
+            return ReplicatedBackend.open(ReplicatedUri.parse(uri), credentials);
+        }
+        return switch (StoreUri.parse(uri)) {
+            case StoreUri.Sqlite sqlite -> SqliteBackend.open(sqlite.file());
+            case StoreUri.Valkey valkey -> ValkeyBackend.open(valkey);
+        };
     }
 
     /** Returns the row of each ID, with every write that was acknowledged before this call, or null if there is no such entity. */

@@ -23,6 +23,7 @@ import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.node.Credentials;
 import io.trimfan.store.backend.StoreScan;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -115,6 +116,23 @@ public abstract class FeatureStoreContract {
                 .extracting(read -> read.failure() != null)
                 .containsExactly(false, true, false);
         assertThat(awaitResult(store.deleteEntities(CANDIDATE, new long[] {7}))).isOne();
+    }
+
+    @Test
+    void fencedStoreIsReadButNotChangedByOpenClients() {
+        long revision = writeRow(1, createGroup("tags", 1));
+
+        assertThat(FeatureStore.setFenced(uri, Credentials.NONE, true)).isFalse();
+
+        assertFailure(
+                store.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags", 2))),
+                Code.FAILED_PRECONDITION,
+                "resume-store-writes");
+        assertFailure(store.deleteEntities(CANDIDATE, new long[] {1}), Code.FAILED_PRECONDITION, "resume-store-writes");
+        assertThat(fetchRow(1).getRevision()).isEqualTo(revision);
+
+        assertThat(FeatureStore.setFenced(uri, Credentials.NONE, false)).isTrue();
+        assertThat(writeRow(1, createGroup("tags", 3))).isEqualTo(fetchRow(1).getRevision());
     }
 
     /** Writes a user, 2,999 candidates of which one expires, and a tombstone. */

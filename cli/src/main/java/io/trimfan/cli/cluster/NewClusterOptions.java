@@ -3,13 +3,12 @@ package io.trimfan.cli.cluster;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.StoreSpec;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.StoreUri;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** The options of {@code cluster start} that describe a new cluster. */
 final class NewClusterOptions extends NodeFlagOptions {
-    private static final String SQLITE_PREFIX = "sqlite:";
-
     @Option(names = "--partitions", required = true, paramLabel = "N", description = "Partitions, named p0, p1, ...")
     private int partitionCount;
 
@@ -43,11 +42,6 @@ final class NewClusterOptions extends NodeFlagOptions {
     private StoreSpec toExternalStore() {
         // Refuses an unreachable store, and a URI with a password, before the URI is written anywhere.
         FeatureStore.open(featureStore).close();
-        return new StoreSpec.External(
-                featureStore.startsWith(SQLITE_PREFIX)
-                        ? SQLITE_PREFIX
-                                + Path.of(featureStore.substring(SQLITE_PREFIX.length()))
-                                        .toAbsolutePath()
-                        : featureStore);
+        return new StoreSpec.External(StoreUri.resolvePath(featureStore, Path.of("")));
     }
 }

@@ -3,7 +3,9 @@ package io.trimfan.cli.features;
 import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.ingest.transfer.EntityCounts;
+import io.trimfan.ingest.transfer.StoreMove;
 import io.trimfan.ingest.transfer.StoreTransfer;
+import io.trimfan.node.Credentials;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code trimfan features copy}. */
-@Command(name = "copy", description = "Fill an empty feature store from another, whose writers are stopped.")
+@Command(name = "copy", description = "Fill an empty feature store from another, which then refuses writes.")
 final class CopyCommand implements Runnable {
     @Option(
             names = "--from",
@@ -36,6 +38,11 @@ final class CopyCommand implements Runnable {
             description = "For a target that is not the cluster's store.")
     private @Nullable Path targetCredentialsFile;
 
+    @Option(
+            names = "--keep-source-writable",
+            description = "For a copy that will not replace its source. The source's writers must pause meanwhile.")
+    private boolean keepsSourceWritable;
+
     @Mixin
     private ClusterOption cluster;
 
@@ -44,11 +51,17 @@ final class CopyCommand implements Runnable {
 
     @Override
     public void run() {
-        EntityCounts counts = StoreTransfer.copyStores(
-                List.of(sourceUri),
-                cluster.loadStoreCredentials(sourceUri, sourceCredentialsFile),
-                targetUri,
-                cluster.loadStoreCredentials(targetUri, targetCredentialsFile));
-        output.printResult(counts, () -> output.printLine("Copied and verified %s.", counts));
+        Credentials sourceCredentials = cluster.loadStoreCredentials(sourceUri, sourceCredentialsFile);
+        Credentials targetCredentials = cluster.loadStoreCredentials(targetUri, targetCredentialsFile);
+        EntityCounts counts = keepsSourceWritable
+                ? StoreTransfer.copyStores(List.of(sourceUri), sourceCredentials, targetUri, targetCredentials)
+                : StoreMove.moveStore(sourceUri, sourceCredentials, targetUri, targetCredentials);
+        output.printResult(counts, () -> {
+            output.printLine("Copied and verified %s.", counts);
+            if (!keepsSourceWritable) {
+                output.printLine(
+                        "The source now refuses writes. To keep using it, run 'trimfan admin resume-store-writes'.");
+            }
+        });
     }
 }

@@ -86,7 +86,7 @@ final class DeleteCommand implements Callable<Integer> {
         if (files.isEmpty() && eventTime.getColumn() != null) {
             throw invalidArgument("--event-time-column requires --file");
         }
-        try (FeatureStore store = target.openStore()) {
+        try (FeatureStore store = target.openExistingStore()) {
             Result result = files.isEmpty() ? deleteIds(store) : deleteFileRows(store);
             output.printResult(result, () -> {
                 output.printLine(

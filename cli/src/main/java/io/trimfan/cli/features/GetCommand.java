@@ -64,7 +64,7 @@ final class GetCommand implements Callable<Integer> {
     }
 
     private Row fetchRow() {
-        try (FeatureStore store = source.openStore()) {
+        try (FeatureStore store = source.openExistingStore()) {
             Row row = awaitResult(store.fetchRows(source.getScope(), new long[] {id}))[0];
             if (row == null) {
                 throw new TrimfanException(Code.NOT_FOUND, "the feature store has no %s %d", source.getScope(), id);

@@ -10,6 +10,7 @@ import io.trimfan.registry.admin.CatalogAdmin;
 import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.StoreUri;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,10 @@ final class StoreOptions {
 
     Scope getScope() {
         return scope;
+    }
+
+    FeatureStore openExistingStore() {
+        return FeatureStore.open(StoreUri.checkExists(store.getUri()), store.loadCredentials());
     }
 
     FeatureStore openStore() {

@@ -22,11 +22,19 @@ public final class ClusterOption {
     }
 
     public ClusterFile readClusterFile() {
+        return ClusterFile.read(getFile());
+    }
+
+    public String readStoreUri() {
+        return ClusterFile.readStoreUri(getFile());
+    }
+
+    private Path getFile() {
         if (file == null) {
             throw TrimfanException.invalidArgument(
                     "no cluster is selected: pass --cluster FILE or set TRIMFAN_CLUSTER");
         }
-        return ClusterFile.read(file);
+        return file;
     }
 
     /** Returns no credentials if no cluster is selected. */

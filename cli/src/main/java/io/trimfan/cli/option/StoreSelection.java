@@ -26,6 +26,6 @@ public final class StoreSelection {
     }
 
     public String getUri() {
-        return storeUri != null ? storeUri : cluster.readClusterFile().featureStore();
+        return storeUri != null ? storeUri : cluster.readStoreUri();
     }
 }

@@ -4,6 +4,7 @@ import io.trimfan.cli.store.AcceptRestoreCommand;
 import io.trimfan.cli.store.ForgetReplicasCommand;
 import io.trimfan.cli.store.OverrideGuardCommand;
 import io.trimfan.cli.store.ReplaceVoterCommand;
+import io.trimfan.cli.store.ResumeWritesCommand;
 import io.trimfan.cli.store.StoreStatusCommand;
 import picocli.CommandLine.Command;
 
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
             StoreStatusCommand.class,
             AcceptRestoreCommand.class,
             ForgetReplicasCommand.class,
+            ResumeWritesCommand.class,
             ReplaceVoterCommand.class,
             OverrideGuardCommand.class
         })

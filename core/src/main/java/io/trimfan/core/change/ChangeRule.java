@@ -172,7 +172,8 @@ public final class ChangeRule {
             }
             case DELETE -> state.applyDeletion(eventMillis);
             case EXPIRE -> ChangeOutcome.ofApplied(previous.hasRow());
-            case IMPORT, IMPORT_PART -> throw invalidArgument("a change of kind=%s is not an event", change.kind());
+            case IMPORT, IMPORT_PART, FENCE, UNFENCE ->
+                throw invalidArgument("a change of kind=%s is not an event", change.kind());
         };
         return new Result(outcome, state.encode());
     }

@@ -26,13 +26,20 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
         /** Only removes what has expired, as every other change except an import does first. */
         EXPIRE,
         /** See {@link ImportPart}. Only the replicated store takes it. */
-        IMPORT_PART;
+        IMPORT_PART,
+        /**
+         * Makes a shard of the replicated store refuse every later batch. It names no entity and is alone in its batch. Its
+         * outcome is {@code APPLIED_TO_EXISTING} if the shard was fenced.
+         */
+        FENCE,
+        /** Undoes {@link #FENCE}, in the same form. */
+        UNFENCE;
 
         /** Returns the first {@link ChangeRule#VERSION} that applies this kind safely. */
         public int getMinRuleVersion() {
             return switch (this) {
                 case WRITE, DELETE, UPDATE, EXPIRE -> 1;
-                case IMPORT, IMPORT_PART -> 2;
+                case IMPORT, IMPORT_PART, FENCE, UNFENCE -> 2;
             };
         }
     }
@@ -63,6 +70,10 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
 
     public static EntityChange ofDeletion(Scope scope, long id, long eventTimeMillis) {
         return ofParameters(Kind.DELETE, scope, id, startParameters(eventTimeMillis));
+    }
+
+    public static EntityChange ofFence(boolean fenced) {
+        return new EntityChange(fenced ? Kind.FENCE : Kind.UNFENCE, Scope.USER, 0, StoredEntity.ABSENT);
     }
 
     public static EntityChange ofImport(Scope scope, long id, StoredEntity entity) {

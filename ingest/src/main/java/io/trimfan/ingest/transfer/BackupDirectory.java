@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A backup: a {@link BackupFile}, and a manifest that is written last and so marks the backup as complete. */
@@ -33,10 +36,31 @@ record BackupDirectory(Path directory) {
             throw invalidArgument("the backup directory %s is not empty", directory);
         }
         String createdAt = Instant.now().toString();
+        List<GroupLayout> layouts = scan.readLayouts();
+        Manifest manifest = writeData(layouts, scan, createdAt);
+        // A scan without a snapshot also returns the rows of groups that were first written meanwhile.
+        List<GroupLayout> finalLayouts = scan.readLayouts();
+        if (!Set.copyOf(layouts).containsAll(finalLayouts)) {
+            Path draft = Files.move(directory.resolve(DATA_FILE), directory.resolve(DATA_FILE + ".draft"));
+            try (StoreScan entities = new BackupFile(draft)) {
+                manifest = writeData(finalLayouts, entities, createdAt);
+            }
+            Files.delete(draft);
+        }
+        verifyChecksum(manifest);
+        try (StoreScan written = openScan()) {
+            validator.accept(written);
+        }
+        syncFile(Files.write(directory.resolve(MANIFEST_FILE), Json.toBytes(manifest)));
+        syncFile(directory);
+        return manifest.counts();
+    }
+
+    private Manifest writeData(List<GroupLayout> layouts, StoreScan scan, String createdAt) throws IOException {
         Hasher hasher = Hashing.sha256().newHasher();
         EntityCounts counts;
         try (OutputStream output = Files.newOutputStream(directory.resolve(DATA_FILE), StandardOpenOption.CREATE_NEW)) {
-            counts = BackupFile.encodeScan(scan, bytes -> {
+            counts = BackupFile.encodeScan(layouts, scan, bytes -> {
                 hasher.putBytes(bytes);
                 try {
                     output.write(bytes);
@@ -46,15 +70,7 @@ record BackupDirectory(Path directory) {
             });
         }
         syncFile(directory.resolve(DATA_FILE));
-        Manifest manifest =
-                new Manifest(FORMAT_VERSION, createdAt, counts, hasher.hash().toString());
-        verifyChecksum(manifest);
-        try (StoreScan written = openScan()) {
-            validator.accept(written);
-        }
-        syncFile(Files.write(directory.resolve(MANIFEST_FILE), Json.toBytes(manifest)));
-        syncFile(directory);
-        return counts;
+        return new Manifest(FORMAT_VERSION, createdAt, counts, hasher.hash().toString());
     }
 
     /** Throws unless the backup is complete, undamaged and in this release's format. */

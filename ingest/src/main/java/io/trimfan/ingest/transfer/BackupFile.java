@@ -38,9 +38,8 @@ final class BackupFile implements StoreScan {
         }
     }
 
-    /** Encodes all of {@code scan}, and passes the bytes to {@code sink}. */
-    static EntityCounts encodeScan(StoreScan scan, Consumer<byte[]> sink) {
-        List<GroupLayout> layouts = scan.readLayouts();
+    /** Encodes {@code layouts} and the entities of {@code scan}, and passes the bytes to {@code sink}. */
+    static EntityCounts encodeScan(List<GroupLayout> layouts, StoreScan scan, Consumer<byte[]> sink) {
         ByteArrayDataOutput header = ByteStreams.newDataOutput();
         header.writeInt(layouts.size());
         layouts.forEach(layout -> writeBytes(header, layout.toJson()));

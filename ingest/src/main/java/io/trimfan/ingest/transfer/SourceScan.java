@@ -1,7 +1,5 @@
 package io.trimfan.ingest.transfer;
 
-import static io.trimfan.core.TrimfanException.invalidArgument;
-
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.node.Credentials;
@@ -10,7 +8,6 @@ import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.replicated.ReplicatedUri;
 import io.trimfan.store.valkey.ValkeyScan;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,13 +33,10 @@ final class SourceScan implements StoreScan {
 
     private StoreScan openScan(String uri, Credentials credentials) {
         StoreUri location = uri.startsWith(ReplicatedUri.PREFIX) ? null : StoreUri.parse(uri);
-        if (location instanceof StoreUri.Sqlite sqlite && !Files.exists(sqlite.file())) {
-            throw invalidArgument("the SQLite feature store %s does not exist", sqlite.file());
-        }
         Optional<StoreScan> clusterScan =
                 location instanceof StoreUri.Valkey valkey ? ValkeyScan.openCluster(valkey) : Optional.empty();
         return clusterScan.orElseGet(() -> {
-            stores.add(FeatureStore.open(uri, credentials));
+            stores.add(FeatureStore.open(StoreUri.checkExists(uri), credentials));
             return stores.getLast().openScan();
         });
     }

@@ -1,6 +1,7 @@
 package io.trimfan.ingest.transfer;
 
 import static io.trimfan.core.feature.Scope.CANDIDATE;
+import static io.trimfan.store.FeatureStoreContract.assertFailure;
 import static io.trimfan.store.FeatureStoreContract.createGroup;
 import static io.trimfan.store.FeatureStoreContract.createWrites;
 import static io.trimfan.store.FeatureStoreContract.scanEntities;
@@ -9,6 +10,7 @@ import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
@@ -57,6 +59,28 @@ class StoreTransferTest {
         try (FeatureStore restored = FeatureStore.open(getUri("target"))) {
             assertThat(scanEntities(restored)).isEqualTo(scanEntities(source));
         }
+    }
+
+    @Test
+    void onlyASuccessfulMoveStopsTheSourcesWrites() {
+        var _ = StoreTransfer.copyStores(List.of(getUri("source")), Credentials.NONE, getUri("copy"), Credentials.NONE);
+        assertThatThrownBy(() -> moveSource("copy")).hasMessageContaining("is not empty");
+        FeatureStore.open(getUri("unwritable")).close();
+        FeatureStore.setFenced(getUri("unwritable"), Credentials.NONE, true);
+        assertThatThrownBy(() -> moveSource("unwritable")).hasMessageContaining("takes no writes");
+        awaitResult(source.writeRows(CANDIDATE, createWrites(100, 1, createGroup("tags", 1))));
+
+        assertThat(moveSource("target")).isEqualTo(new EntityCounts(0, 101, 0));
+        assertThatThrownBy(() -> moveSource("unwritable")).hasMessageContaining("takes no writes");
+
+        assertFailure(
+                source.writeRows(CANDIDATE, createWrites(101, 1, createGroup("tags", 1))),
+                Code.FAILED_PRECONDITION,
+                "takes no writes");
+    }
+
+    private EntityCounts moveSource(String targetName) {
+        return StoreMove.moveStore(getUri("source"), Credentials.NONE, getUri(targetName), Credentials.NONE);
     }
 
     @Test

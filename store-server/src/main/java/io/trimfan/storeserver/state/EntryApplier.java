@@ -121,6 +121,10 @@ final class EntryApplier {
             long commitMillis,
             ChangeBatch batch,
             List<RowTransition> changedEntities) {
+        byte[] fenceResult = ShardFence.interceptBatch(entryTransaction, index, batch);
+        if (fenceResult != null) {
+            return fenceResult;
+        }
         Transaction transaction = entryTransaction.beginNested();
         Map<Long, GroupLayout> batchLayouts = new HashMap<>();
         ChangeRule rule = new ChangeRule(

@@ -18,6 +18,9 @@ final class Keys {
     /** The key of the highest rule version of the applied entries, as one byte. It is absent for version 1. */
     static final byte[] RULE_VERSION = {'v'};
 
+    /** Exists while the shard has a {@link io.trimfan.store.backend.WriteFence}. */
+    static final byte[] FENCE = {'f'};
+
     static final byte[] ENTITY_PREFIX = {'e'};
     static final byte[] HISTORY_PREFIX = {'h'};
     static final byte[] LAYOUT_PREFIX = {'l'};

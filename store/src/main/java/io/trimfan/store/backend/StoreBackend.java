@@ -61,6 +61,9 @@ public interface StoreBackend extends AutoCloseable {
 
     StoreScan openScan();
 
+    /** Blocks until the store durably has a {@link WriteFence}, or none. Returns whether it had one. */
+    boolean setFenced(boolean fenced);
+
     /** Returns the JSON of a layout. Never blocks. */
     CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId);
 

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Every entity of a store, with each shard as of one instant. One thread uses it, and every method blocks. */
 public interface StoreScan extends AutoCloseable {
-    /** Returns the layouts that the rows use, and possibly others. */
+    /** Returns the layouts that the rows use, and possibly others. A scan without a snapshot may find more after its rows. */
     List<GroupLayout> readLayouts();
 
     /** Returns about a megabyte of the next entities, as imports. Returns none at the end. */

@@ -6,8 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import java.net.URLDecoder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface StoreUri {
     record Sqlite(Path file) implements StoreUri {
         private static final String PREFIX = "sqlite:";
+
+        private static boolean isSqliteUri(String uri) {
+            return uri.startsWith(PREFIX) && !uri.equals(PREFIX);
+        }
+
+        private static Path getPath(String uri) {
+            return Path.of(uri.substring(PREFIX.length()));
+        }
     }
 
     /**
@@ -162,9 +172,27 @@ public sealed interface StoreUri {
         }
     }
 
+    /** Returns {@code uri} with a relative SQLite path resolved against {@code directory}. */
+    static String resolvePath(String uri, Path directory) {
+        return Sqlite.isSqliteUri(uri) && !Sqlite.getPath(uri).isAbsolute()
+                ? Sqlite.PREFIX + directory.toAbsolutePath().resolve(Sqlite.getPath(uri))
+                : uri;
+    }
+
+    /** Returns {@code uri}, unless it names a SQLite file that opening would create. */
+    @CanIgnoreReturnValue
+    static String checkExists(String uri) {
+        if (Sqlite.isSqliteUri(uri) && !Files.exists(Sqlite.getPath(uri))) {
+            throw invalidArgument(
+                    "the SQLite feature store %s does not exist",
+                    Sqlite.getPath(uri).toAbsolutePath());
+        }
+        return uri;
+    }
+
     static StoreUri parse(String uri) {
-        if (uri.startsWith(Sqlite.PREFIX) && !uri.equals(Sqlite.PREFIX)) {
-            return new Sqlite(Path.of(uri.substring(Sqlite.PREFIX.length())).toAbsolutePath());
+        if (Sqlite.isSqliteUri(uri)) {
+            return new Sqlite(Sqlite.getPath(uri).toAbsolutePath());
         }
         if (uri.matches("(?s)[a-z]+[-+]sentinel://.*|sentinel://.*")) {
             throw Valkey.createSentinelError();

@@ -2,6 +2,7 @@ package io.trimfan.store.replicated;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.change.EntityKey;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -27,7 +28,15 @@ final class ChangeIndexes {
     @GuardedBy("this")
     private long maxIndex;
 
+    @GuardedBy("this")
+    private long lastRecordedIndex;
+
+    @GuardedBy("this")
+    private long lastRecordedNanos = System.nanoTime();
+
     synchronized void recordChanges(List<EntityKey> keys, long index) {
+        lastRecordedIndex = index;
+        lastRecordedNanos = System.nanoTime();
         for (EntityKey key : keys) {
             maxIndex = Math.max(maxIndex, index);
             long hash = key.computeHash();
@@ -46,6 +55,13 @@ final class ChangeIndexes {
     synchronized void recordUnknownChanges(long index) {
         minIndex = Math.max(minIndex, index);
         maxIndex = Math.max(maxIndex, index);
+    }
+
+    /** Forgets the indexes of a log that has been replaced by one that ended at {@code index} at {@code nanos}. */
+    synchronized void rewindLog(long index, long nanos) {
+        Arrays.fill(buckets, 0);
+        minIndex = lastRecordedNanos - nanos > 0 ? Math.max(index, lastRecordedIndex) : index;
+        maxIndex = minIndex;
     }
 
     synchronized long getMaxIndex(List<EntityKey> keys) {

@@ -41,6 +41,7 @@ final class ConnectionPool {
     private final List<HostAndPort> seeds;
     private final UUID storeId;
     private final Map<HostAndPort, Endpoint> endpoints = new HashMap<>();
+    private volatile long lastHandshakeNanos = System.nanoTime();
 
     ConnectionPool(NodeConnector connector, List<HostAndPort> seeds, UUID storeId) {
         this.connector = connector;
@@ -64,6 +65,11 @@ final class ConnectionPool {
             }
         }
         return replicas;
+    }
+
+    /** Returns a time at which the process of every connected member was already running. Any thread may call this. */
+    long getLastHandshakeNanos() {
+        return lastHandshakeNanos;
     }
 
     /** Whether every address has been tried, and none leads to a replica of {@code shard}. */
@@ -136,6 +142,8 @@ final class ConnectionPool {
                             endpoint.connection = connection;
                             if (failure != null) {
                                 recordFailure(endpoint, StoreFutures.translateFailure(failure));
+                            } else if (isMember(connection)) {
+                                lastHandshakeNanos = System.nanoTime();
                             }
                         },
                         connector.getScheduler());

@@ -1,7 +1,10 @@
 package io.trimfan.store.replicated;
 
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.util.Objects.requireNonNull;
 
+import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
@@ -104,6 +107,20 @@ public final class ReplicatedBackend implements StoreBackend {
     @Override
     public StoreScan openScan() {
         return new ReplicatedScan(connector, pool, shards);
+    }
+
+    @Override
+    public boolean setFenced(boolean fenced) {
+        var batch = new ShardWriter.Batch(List.of(), List.of(EntityChange.ofFence(fenced)));
+        boolean wasFenced = false;
+        for (ShardClient shard : shards) {
+            ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
+            wasFenced |= awaitResult(connector.submitOperation(() -> writer.commitBatches(List.of(batch))))
+                    .getFirst()
+                    .outcomes()
+                    .contains(ChangeOutcome.APPLIED_TO_EXISTING);
+        }
+        return wasFenced;
     }
 
     @Override

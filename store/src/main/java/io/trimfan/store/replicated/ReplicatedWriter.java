@@ -19,10 +19,9 @@ import io.trimfan.store.backend.StoreBackend.Commit;
 import io.trimfan.store.backend.WriteQueue;
 import io.trimfan.store.wire.Reply;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,16 +31,18 @@ final class ReplicatedWriter implements ChangeWriter {
     private static final int BATCH_BYTES = 1 << 20;
 
     private final NodeConnector connector;
+    private final ConnectionPool pool;
     private final LayoutCache layouts;
     private final List<ShardWriter> writers = new ArrayList<>();
     private final List<WriteQueue> queues = new ArrayList<>();
 
     ReplicatedWriter(NodeConnector connector, ConnectionPool pool, List<ShardClient> shards, LayoutCache layouts) {
         this.connector = connector;
+        this.pool = pool;
         this.layouts = layouts;
         for (ShardClient shard : shards) {
             ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
-            Set<GroupLayout> storedLayouts = new HashSet<>();
+            Map<GroupLayout, Long> storedLayouts = new HashMap<>();
             writers.add(writer);
             queues.add(new WriteQueue(changes -> commitChanges(shard, writer, storedLayouts, changes)));
         }
@@ -89,9 +90,13 @@ final class ReplicatedWriter implements ChangeWriter {
     }
 
     private Commit commitChanges(
-            ShardClient shard, ShardWriter writer, Set<GroupLayout> storedLayouts, List<RowChange> changes) {
+            ShardClient shard, ShardWriter writer, Map<GroupLayout, Long> storedLayouts, List<RowChange> changes) {
+        // Nodes that have restarted since a layout was stored may have old disks, which lack it.
+        long startNanos = System.nanoTime();
+        long handshakeNanos = pool.getLastHandshakeNanos();
+        storedLayouts.values().removeIf(storedNanos -> handshakeNanos - storedNanos > 0);
         List<GroupLayout> newLayouts = layouts.addLayouts(changes).stream()
-                .filter(layout -> !storedLayouts.contains(layout))
+                .filter(layout -> !storedLayouts.containsKey(layout))
                 .toList();
         List<EntityChange> parts = new ArrayList<>();
         List<Integer> lastPartIndexes = new ArrayList<>();
@@ -101,7 +106,7 @@ final class ReplicatedWriter implements ChangeWriter {
         }
         List<ShardWriter.Batch> batches = splitChanges(newLayouts, parts);
         List<Reply.Committed> replies = awaitResult(connector.submitOperation(() -> writer.commitBatches(batches)));
-        storedLayouts.addAll(newLayouts);
+        newLayouts.forEach(layout -> storedLayouts.put(layout, startNanos));
         shard.getOwnWrites()
                 .recordChanges(
                         changes.stream().map(RowChange::getKey).toList(),

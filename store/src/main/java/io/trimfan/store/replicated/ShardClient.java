@@ -37,6 +37,11 @@ final class ShardClient {
         return reportedChanges;
     }
 
+    /** Whether a replica may have restarted after {@code nanos}. */
+    boolean hasConnectedSince(long nanos) {
+        return pool.getLastHandshakeNanos() - nanos > 0;
+    }
+
     <R extends Reply> CompletableFuture<R> submitRead(Request<R> request) {
         return connector.submitOperation(
                 () -> new HedgedRead<>(pool, shard, hedgePolicy, connector.getScheduler(), request).start());

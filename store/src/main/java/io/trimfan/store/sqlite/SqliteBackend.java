@@ -21,11 +21,13 @@ import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.StoreScan;
+import io.trimfan.store.backend.WriteFence;
 import io.trimfan.store.backend.WriteQueue;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,7 @@ public final class SqliteBackend implements StoreBackend {
     }
 
     private final Path file;
+    private final SqliteFiles openFiles;
     private final SqliteConnection writeConnection;
     private final Queue<SqliteConnection> idleReadConnections;
     private final ExecutorService readExecutor = new ThreadPoolExecutor(
@@ -62,8 +65,9 @@ public final class SqliteBackend implements StoreBackend {
                         Code.UNAVAILABLE, "the feature store is closed or has %d reads queued", MAX_QUEUED_READS);
             });
 
-    private SqliteBackend(Path file, Queue<SqliteConnection> connections) {
+    private SqliteBackend(Path file, Queue<SqliteConnection> connections) throws IOException {
         this.file = file;
+        openFiles = SqliteFiles.identify(file);
         writeConnection = connections.remove();
         idleReadConnections = connections;
     }
@@ -101,8 +105,24 @@ public final class SqliteBackend implements StoreBackend {
 
     @Override
     public FeedThread startFeed(ChangeListener listener) {
-        return new FeedThread(
-                _ -> new SqliteFeed(() -> SqliteConnection.connect(file), SqliteConnection::getTable, listener));
+        return new FeedThread(_ -> new SqliteFeed(this::connectFile, openFiles, SqliteConnection::getTable, listener));
+    }
+
+    private Connection connectFile() throws SQLException {
+        openFiles.checkUnchanged();
+        return SqliteConnection.connect(file);
+    }
+
+    @Override
+    public boolean setFenced(boolean fenced) {
+        try (SqliteConnection connection = SqliteConnection.open(file)) {
+            boolean wasFenced = connection.isFenced();
+            connection.setFenced(fenced);
+            openFiles.checkUnchanged();
+            return wasFenced;
+        } catch (SQLException e) {
+            throw StoreFutures.translateFailure(e);
+        }
     }
 
     private <T> CompletableFuture<T> submitQuery(Query<T> query) {
@@ -110,6 +130,7 @@ public final class SqliteBackend implements StoreBackend {
                 () -> {
                     SqliteConnection connection = idleReadConnections.remove();
                     try {
+                        openFiles.checkUnchanged();
                         return query.execute(connection);
                     } catch (SQLException e) {
                         throw handleFailure(connection, e);
@@ -135,7 +156,7 @@ public final class SqliteBackend implements StoreBackend {
     @Override
     public StoreScan openScan() {
         try {
-            return new SqliteScan(SqliteConnection.connect(file));
+            return new SqliteScan(connectFile());
         } catch (SQLException e) {
             throw StoreFutures.translateFailure(e);
         }
@@ -145,7 +166,11 @@ public final class SqliteBackend implements StoreBackend {
         List<ChangeOutcome> outcomes = new ArrayList<>();
         ChangeRule rule = layouts.createRule();
         try {
+            openFiles.checkUnchanged();
             writeConnection.runTransaction(() -> {
+                if (writeConnection.isFenced()) {
+                    throw WriteFence.createRefusal();
+                }
                 for (GroupLayout layout : layouts.addLayouts(changes)) {
                     writeConnection.writeLayout(layout);
                 }
@@ -158,6 +183,7 @@ public final class SqliteBackend implements StoreBackend {
                     outcomes.add(result.outcome());
                 }
             });
+            openFiles.checkUnchanged();
         } catch (SQLException e) {
             throw handleFailure(writeConnection, e);
         }

@@ -11,6 +11,7 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.store.backend.WriteFence;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -94,6 +95,8 @@ final class SqliteConnection implements AutoCloseable {
                     version,
                     SCHEMA_VERSION);
         }
+        // A copy by VACUUM INTO has the schema, but a rollback journal.
+        enableWal();
         // A process that does not know these tables still reads every row, so they need no new schema version.
         for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
             String table = getMetadataTable(scope);
@@ -133,6 +136,31 @@ final class SqliteConnection implements AutoCloseable {
             }
             throw failure;
         }
+    }
+
+    boolean isFenced() throws SQLException {
+        try (ResultSet result = prepareStatement("SELECT 1 FROM sqlite_schema WHERE name = 'fence_user_rows_insert'")
+                .executeQuery()) {
+            return result.next();
+        }
+    }
+
+    /** The fence consists of triggers, so it stops the writers of every release. */
+    void setFenced(boolean fenced) throws SQLException {
+        runTransaction(() -> {
+            for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
+                for (String table : List.of(getTable(scope), getMetadataTable(scope))) {
+                    for (String event : List.of("insert", "update", "delete")) {
+                        String trigger = "fence_" + table + "_" + event;
+                        executeSql(
+                                fenced
+                                        ? "CREATE TRIGGER IF NOT EXISTS %s BEFORE %s ON %s BEGIN SELECT RAISE(ABORT, '%s'); END"
+                                                .formatted(trigger, event, table, WriteFence.MESSAGE)
+                                        : "DROP TRIGGER IF EXISTS " + trigger);
+                    }
+                }
+            }
+        });
     }
 
     EncodedRows readRows(Scope scope, long[] ids) throws SQLException {

@@ -38,14 +38,17 @@ public final class SqliteFeed implements ChangeFeed {
     private record Position(int schemaVersion, long sequence, long nanos) {}
 
     private final Connector connector;
+    private final SqliteFiles openFiles;
     private final Function<Scope, String> tableByScope;
     private final ChangeListener listener;
     private @Nullable Connection connection;
     private @Nullable Position position;
     private boolean failing;
 
-    public SqliteFeed(Connector connector, Function<Scope, String> tableByScope, ChangeListener listener) {
+    SqliteFeed(
+            Connector connector, SqliteFiles openFiles, Function<Scope, String> tableByScope, ChangeListener listener) {
         this.connector = connector;
+        this.openFiles = openFiles;
         this.tableByScope = tableByScope;
         this.listener = listener;
     }
@@ -109,6 +112,7 @@ public final class SqliteFeed implements ChangeFeed {
         if (sequence != lastSequence || readSchemaVersion(statement) != previous.schemaVersion) {
             return null;
         }
+        openFiles.checkUnchanged();
         listener.onProof(0, previous.nanos, startNanos);
         return new Position(previous.schemaVersion, sequence, startNanos);
     }

@@ -51,8 +51,9 @@ final class CommitHistory {
                         encodeText(lostEpoch));
     }
 
-    static CompletionStage<Boolean> forgetReplicas(ValkeyConnection connection) {
-        return connection.getCommands().hset(ValkeyKeys.HISTORY, encodeText("replicas"), encodeText(0));
+    /** Sets the number of replicas that the commits of this epoch wait for, at least. */
+    static CompletionStage<Boolean> setReplicaCount(ValkeyConnection connection, int replicaCount) {
+        return connection.getCommands().hset(ValkeyKeys.HISTORY, encodeText("replicas"), encodeText(replicaCount));
     }
 
     synchronized void rememberCommits(long epoch, long commitCount) {

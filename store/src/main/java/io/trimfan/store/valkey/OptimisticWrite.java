@@ -2,6 +2,7 @@ package io.trimfan.store.valkey;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -12,6 +13,7 @@ import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.backend.RowChange;
+import io.trimfan.store.backend.WriteFence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +37,8 @@ final class OptimisticWrite {
     /** Bounds the rows in memory, however small the changes are. */
     private static final int ENTITIES_PER_PIPELINE = 2048;
 
+    private static final int BYTES_PER_PIPELINE = 16 << 20;
+
     /** A lease outlasts the writer's next attempt. It delays the entity's other writers that long if this one dies. */
     private static final Duration MIN_LEASE_DURATION = Duration.ofMillis(250);
 
@@ -44,18 +48,20 @@ final class OptimisticWrite {
     private final WriteConnection server;
     private final ChangeRule rule;
     private final List<RowChange> changes;
-    private final long commitMillis;
+    private final long startMillis;
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
     private final ChangeOutcome[] outcomes;
     private final Map<EntityKey, List<Integer>> pendingIndexesByKey = new LinkedHashMap<>();
     private final long ticket;
     private Duration leaseDuration = MIN_LEASE_DURATION;
 
-    OptimisticWrite(WriteConnection server, ChangeRule rule, List<RowChange> changes, long commitMillis) {
+    /** {@code startMillis} is the server's present time. */
+    OptimisticWrite(WriteConnection server, ChangeRule rule, List<RowChange> changes, long startMillis) {
         this.server = server;
         this.rule = rule;
         this.changes = changes;
-        this.commitMillis = commitMillis;
-        ticket = commitMillis * 1000 + ThreadLocalRandom.current().nextInt(1000);
+        this.startMillis = startMillis;
+        ticket = startMillis * 1000 + ThreadLocalRandom.current().nextInt(1000);
         outcomes = new ChangeOutcome[changes.size()];
         for (int index = 0; index < changes.size(); index++) {
             pendingIndexesByKey
@@ -72,10 +78,11 @@ final class OptimisticWrite {
             }
             long startNanos = System.nanoTime();
             int pendingCount = pendingIndexesByKey.size();
+            List<EntityKey> keys = pendingIndexesByKey.keySet().stream()
+                    .limit(ENTITIES_PER_PIPELINE)
+                    .toList();
             runPipeline(Lists.partition(
-                    pendingIndexesByKey.keySet().stream()
-                            .limit(ENTITIES_PER_PIPELINE)
-                            .toList(),
+                    server.awaitReply(EntitySizes.limitKeys(server.connection(), keys, BYTES_PER_PIPELINE)),
                     ENTITIES_PER_COMMAND));
             leaseDuration = Comparators.min(
                     MAX_LEASE_DURATION, MIN_LEASE_DURATION.plusNanos(3 * (System.nanoTime() - startNanos)));
@@ -97,6 +104,9 @@ final class OptimisticWrite {
         }
         for (int index = 0; index < batches.size(); index++) {
             List<Long> flags = server.awaitReply(replies.get(index));
+            if (flags.isEmpty()) {
+                throw WriteFence.createRefusal();
+            }
             for (int position = 0; position < flags.size(); position++) {
                 if (flags.get(position) == 1) {
                     pendingIndexesByKey.remove(batches.get(index).get(position));
@@ -106,7 +116,8 @@ final class OptimisticWrite {
     }
 
     private CompletionStage<List<Long>> replaceEntities(List<EntityKey> keys, List<StoredEntity> entities) {
-        List<byte[]> scriptKeys = Lists.newArrayList(ValkeyKeys.EXPIRIES);
+        long commitMillis = startMillis + stopwatch.elapsed().toMillis();
+        List<byte[]> scriptKeys = Lists.newArrayList(ValkeyKeys.EXPIRIES, ValkeyKeys.FENCE);
         List<byte[]> arguments =
                 Lists.newArrayList(ValkeyKeys.encodeText(ticket), ValkeyKeys.encodeText(leaseDuration.toMillis()));
         for (int position = 0; position < keys.size(); position++) {

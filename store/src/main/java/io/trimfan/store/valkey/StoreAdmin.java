@@ -44,7 +44,9 @@ public final class StoreAdmin implements AutoCloseable {
     public void forgetReplicas() {
         ValkeyConnection connection = awaitResult(node.getControlConnection());
         awaitResult(KnownReplicas.forgetReplicas(connection));
-        awaitResult(CommitHistory.forgetReplicas(connection));
+        if (awaitResult(connection.getCommands().exists(ValkeyKeys.FENCE)) == 0) {
+            awaitResult(CommitHistory.setReplicaCount(connection, 0));
+        }
     }
 
     @Override

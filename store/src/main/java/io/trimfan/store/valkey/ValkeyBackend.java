@@ -1,7 +1,5 @@
 package io.trimfan.store.valkey;
 
-import static io.trimfan.store.backend.StoreFutures.awaitResult;
-
 import io.lettuce.core.Range;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
@@ -158,6 +156,11 @@ public final class ValkeyBackend implements StoreBackend {
                 new WriteQueue(new ValkeyWriter(node, layouts, aofSyncer)::applyChanges), this::findExpiries);
     }
 
+    @Override
+    public boolean setFenced(boolean fenced) {
+        return new ValkeyWriter(node, new LayoutCache(this), aofSyncer).setFenced(fenced);
+    }
+
     /** Uses the server's clock, as commits do. */
     private CompletableFuture<List<EntityChange>> findExpiries(int maxCount) {
         return node.getControlConnection()
@@ -184,11 +187,7 @@ public final class ValkeyBackend implements StoreBackend {
 
     @Override
     public StoreScan openScan() {
-        return new ValkeyScan(
-                awaitResult(node.getProvenConnection(Purpose.HEDGE))
-                        .getChannel()
-                        .sync(),
-                () -> {});
+        return ValkeyScan.openServer(node);
     }
 
     @Override

@@ -38,6 +38,9 @@ final class ValkeyKeys {
     /** The last {@link ServerInfo#getAofGeneration} that was seen with a complete append-only file. */
     static final byte[] COMPLETE_AOF = encodeText("trimfan:aof:v1");
 
+    /** Exists while the store has a {@link io.trimfan.store.backend.WriteFence}. */
+    static final byte[] FENCE = encodeText("trimfan:fence:v1");
+
     private ValkeyKeys() {}
 
     static String getRowPrefix(Scope scope) {

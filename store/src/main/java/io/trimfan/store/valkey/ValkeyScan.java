@@ -1,15 +1,13 @@
 package io.trimfan.store.valkey;
 
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanIterator;
-import io.lettuce.core.cluster.RedisClusterClient;
-import io.lettuce.core.cluster.SlotHash;
 import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
-import io.lettuce.core.codec.ByteArrayCodec;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
@@ -22,12 +20,12 @@ import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.backend.StoreUri;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -43,6 +41,8 @@ public final class ValkeyScan implements StoreScan {
     private static final int PAGE_BYTES = 1 << 20;
 
     private final RedisClusterCommands<byte[], byte[]> commands;
+    private final UnaryOperator<List<EntityKey>> pageLimiter;
+    private final Runnable endCheck;
     private final Runnable closer;
     private final Set<ByteBuffer> commitCounts;
     private final Iterator<Scope> scopes = ValkeyKeys.SCOPES.iterator();
@@ -51,49 +51,53 @@ public final class ValkeyScan implements StoreScan {
     private int offset;
     private int pageSize = 8;
 
-    ValkeyScan(RedisClusterCommands<byte[], byte[]> commands, Runnable closer) {
+    private ValkeyScan(
+            RedisClusterCommands<byte[], byte[]> commands,
+            UnaryOperator<List<EntityKey>> pageLimiter,
+            Runnable endCheck,
+            Runnable closer) {
         this.commands = commands;
+        this.pageLimiter = pageLimiter;
+        this.endCheck = endCheck;
         this.closer = closer;
         commitCounts = readCommitCounts();
     }
 
+    /** The scan fails at its end if the server's rows may have changed other than by writes, as in FLUSHALL. */
+    static StoreScan openServer(ValkeyNode node) {
+        long generation =
+                awaitResult(node.getMonitor().requestPoll()).checkProven().generation();
+        ValkeyConnection connection = awaitResult(node.getProvenConnection(ValkeyNode.Purpose.HEDGE));
+        return new ValkeyScan(
+                connection.getChannel().sync(),
+                keys -> awaitResult(EntitySizes.limitKeys(connection, keys, 2 * PAGE_BYTES)),
+                () -> {
+                    if (awaitResult(node.getMonitor().requestPoll())
+                                    .checkProven()
+                                    .generation()
+                            != generation) {
+                        throw new TrimfanException(
+                                Code.UNAVAILABLE,
+                                "the data of the feature store's server %s may have been replaced during the scan; repeat it",
+                                node.getAddress());
+                    }
+                },
+                () -> {});
+    }
+
     /** Returns nothing if {@code uri} names a standalone server. */
     public static Optional<StoreScan> openCluster(StoreUri.Valkey uri) {
-        ValkeyConnector connector = new ValkeyConnector(uri);
-        RedisClusterClient client = connector.createClusterClient();
-        Runnable closer = () -> {
-            client.close();
-            connector.close();
-        };
-        try (ValkeyConnection seed = connector.connectSeed()) {
-            if (seed.getInitialInfo().isCluster()) {
-                var connection = client.connect(ByteArrayCodec.INSTANCE);
-                int stableSlotCount = 0;
-                for (var node : connection.getPartitions()) {
-                    // A scan would miss the keys that have already moved to a primary without slots.
-                    if (!node.getSlots().isEmpty()
-                            && !connection
-                                    .getConnection(node.getNodeId())
-                                    .sync()
-                                    .clusterNodes()
-                                    .contains("->-")) {
-                        stableSlotCount += node.getSlots().size();
-                    }
-                }
-                if (stableSlotCount != SlotHash.SLOT_COUNT) {
-                    throw new TrimfanException(
-                            Code.FAILED_PRECONDITION,
-                            "the Cluster at %s has slots that are moving or have no primary; repair it first",
-                            seed.getAddress());
-                }
-                return Optional.of(new ValkeyScan(connection.sync(), closer));
+        return ClusterConnection.open(uri).map(cluster -> {
+            try {
+                cluster.checkComplete();
+                // A script cannot measure keys of several slots.
+                return new ValkeyScan(
+                        cluster.getCommands(), UnaryOperator.identity(), cluster::checkComplete, cluster::close);
+            } catch (RuntimeException e) {
+                cluster.close();
+                throw StoreFutures.translateFailure(e);
             }
-        } catch (RuntimeException e) {
-            closer.run();
-            throw StoreFutures.translateFailure(e);
-        }
-        closer.run();
-        return Optional.empty();
+        });
     }
 
     /** Each shard of a Cluster has its own hash of layouts. */
@@ -127,6 +131,9 @@ public final class ValkeyScan implements StoreScan {
                     offset = 0;
                 }
             }
+            if (page.isEmpty()) {
+                endCheck.run();
+            }
             return page;
         } catch (RedisException e) {
             throw StoreFutures.translateFailure(e);
@@ -134,12 +141,14 @@ public final class ValkeyScan implements StoreScan {
     }
 
     private List<EntityChange> readPage() {
-        List<EntityKey> keys = new ArrayList<>();
-        while (offset < ids.length && keys.size() < pageSize) {
-            keys.add(new EntityKey(scope, ids[offset]));
-            while (offset < ids.length && ids[offset] == keys.getLast().id()) {
-                offset++;
-            }
+        List<EntityKey> keys = pageLimiter.apply(EntityKey.listKeys(
+                scope,
+                Arrays.stream(ids, offset, ids.length)
+                        .distinct()
+                        .limit(pageSize)
+                        .toArray()));
+        while (offset < ids.length && ids[offset] <= keys.getLast().id()) {
+            offset++;
         }
         List<StoredEntity> entities = ValkeyKeys.decodeEntities(commands.mget(ValkeyKeys.encodeEntityKeys(keys)));
         List<EntityChange> page = IntStream.range(0, keys.size())
@@ -162,6 +171,10 @@ public final class ValkeyScan implements StoreScan {
     }
 
     private Stream<byte[]> scanKeys(String prefix) {
+        return scanKeys(commands, prefix);
+    }
+
+    static Stream<byte[]> scanKeys(RedisClusterCommands<byte[], byte[]> commands, String prefix) {
         return ScanIterator.scan(
                 commands, ScanArgs.Builder.matches(prefix + "*").limit(KEYS_PER_SCAN))
                 .stream();

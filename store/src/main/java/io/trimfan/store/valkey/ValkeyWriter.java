@@ -2,6 +2,7 @@ package io.trimfan.store.valkey;
 
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static io.trimfan.store.backend.StoreFutures.hasElapsed;
+import static io.trimfan.store.valkey.ValkeyKeys.encodeText;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -11,8 +12,10 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.StoreBackend;
+import io.trimfan.store.backend.WriteFence;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Commits changes on one connection: it checks the server, applies them, and waits for the replicas. Not thread-safe. */
@@ -20,6 +23,9 @@ record ValkeyWriter(
         ValkeyNode node, LayoutCache layouts, @Nullable AofSyncer aofSyncer) {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+    /** Writers of earlier releases do not know the fence, but acknowledge nothing while they wait for this many replicas. */
+    private static final int FENCED_REPLICA_COUNT = Integer.MAX_VALUE;
 
     /** Blocks until every replica has {@code changes}. */
     StoreBackend.Commit applyChanges(List<RowChange> changes) {
@@ -37,12 +43,39 @@ record ValkeyWriter(
         List<ChangeOutcome> outcomes =
                 new OptimisticWrite(server, layouts.createRule(), changes, info.getTimeMillis()).applyChanges();
         confirmCommit(server, info);
+        return new StoreBackend.Commit(outcomes, requestSync(server));
+    }
+
+    /** See {@link ValkeyBackend#setFenced}. */
+    boolean setFenced(boolean fenced) {
+        WriteConnection server = connectPrimary();
+        ValkeyConnection connection = server.connection();
+        ServerInfo info = server.awaitReply(connection.fetchInfo());
+        boolean wasFenced = server.awaitReply(server.getCommands().exists(ValkeyKeys.FENCE)) > 0;
+        if (fenced) {
+            server.awaitReply(server.getCommands().set(ValkeyKeys.FENCE, encodeText("")));
+        } else {
+            server.awaitReply(server.getCommands().del(ValkeyKeys.FENCE));
+        }
+        if (!node.isRebuildable() && (fenced || wasFenced)) {
+            // A new epoch would reset the count, so this starts it first.
+            server.awaitReply(CommitHistory.recordCommit(connection, info, 0, 0));
+            List<String> replicas = server.awaitReply(KnownReplicas.recordReplicas(connection, info));
+            server.awaitReply(
+                    CommitHistory.setReplicaCount(connection, fenced ? FENCED_REPLICA_COUNT : replicas.size()));
+            KnownReplicas.waitForReplicas(server, info, replicas, 0);
+        }
+        awaitResult(requestSync(server));
+        return wasFenced;
+    }
+
+    private CompletableFuture<?> requestSync(WriteConnection server) {
         if (aofSyncer == null) {
-            return new StoreBackend.Commit(outcomes, completedFuture(true));
+            return completedFuture(true);
         }
         // The server appends to its file before it reads the next command, and refuses PING if that failed.
         server.awaitReply(server.getCommands().ping());
-        return new StoreBackend.Commit(outcomes, aofSyncer.requestSync());
+        return aofSyncer.requestSync();
     }
 
     /** Changes nothing, so it can be retried. The server may have closed an idle connection. */
@@ -80,6 +113,9 @@ record ValkeyWriter(
         long epoch = reply.get(0);
         long commitCount = reply.get(1);
         int replicaCount = reply.get(2).intValue();
+        if (replicaCount == FENCED_REPLICA_COUNT) {
+            throw WriteFence.createRefusal();
+        }
         if (!node.getHistory().isLatestEpoch(epoch)) {
             // The server may have lost its rows since the last poll, as in FLUSHALL.
             server.awaitReply(node.getMonitor().requestPoll()).checkProven();

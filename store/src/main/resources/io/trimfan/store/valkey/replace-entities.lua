@@ -1,6 +1,8 @@
 -- Replaces each entity that is still as its writer read it, and returns for each whether it did (1 or 0).
 --
--- KEYS[1]  the sorted set of row keys by expiry time. Then per entity: the keys of its row, its metadata and its lease.
+-- KEYS[1]  the sorted set of row keys by expiry time
+-- KEYS[2]  the key that exists while the store is fenced. The result is then empty.
+--          Then per entity: the keys of its row, its metadata and its lease.
 -- ARGV[1]  the writer's ticket, a number that is lower for a commit that began earlier
 -- ARGV[2]  the duration of a lease in milliseconds
 --          Then per entity: the expected row header (format version and revision), the expected metadata, the new row,
@@ -16,9 +18,13 @@ local function storeValue(key, old, new)
   end
 end
 
+if redis.call('EXISTS', KEYS[2]) == 1 then
+  return {}
+end
+
 local replaced = {}
 for i = 1, (#ARGV - 2) / 5 do
-  local rowKey, metadataKey, leaseKey = unpack(KEYS, 3 * i - 1, 3 * i + 1)
+  local rowKey, metadataKey, leaseKey = unpack(KEYS, 3 * i, 3 * i + 2)
   local oldHeader, oldMetadata, row, metadata, expiry = unpack(ARGV, 5 * i - 2, 5 * i + 2)
   local lease = redis.call('GET', leaseKey)
   if lease and tonumber(lease) < tonumber(ARGV[1]) then

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.RecordingListener;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -34,10 +35,11 @@ class SqliteFeedTest {
     private Path file;
 
     @BeforeEach
-    void openStore() {
+    void openStore() throws IOException {
         file = directory.resolve("features.db");
         store = FeatureStore.open("sqlite:" + file);
-        feed = new SqliteFeed(() -> SqliteConnection.connect(file), SqliteConnection::getTable, listener);
+        feed = new SqliteFeed(
+                () -> SqliteConnection.connect(file), SqliteFiles.identify(file), SqliteConnection::getTable, listener);
     }
 
     @Test

@@ -4,21 +4,28 @@ import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.FeatureStoreContract;
+import io.trimfan.store.RecordingListener;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqliteStoreTest extends FeatureStoreContract {
     @TempDir
@@ -112,6 +119,45 @@ class SqliteStoreTest extends FeatureStoreContract {
 
         assertThat(fetchRow(1)).isNull();
         assertThat(writeRow(1, createGroup("tags"))).isEqualTo(fetchRow(1).getRevision());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "-wal", "-shm"})
+    void replacedFileIsNeitherReadNorWrittenNorProven(String suffix) throws IOException {
+        RecordingListener listener = new RecordingListener(1);
+        store.subscribe(listener);
+        writeRow(1, createGroup("tags"));
+        long startNanos = listener.awaitProof(1);
+        Path file = Path.of(getFile() + suffix);
+
+        Files.delete(file);
+        Files.createFile(file);
+        long endNanos = System.nanoTime();
+
+        assertFailure(store.fetchRows(CANDIDATE, new long[] {1}), Code.UNAVAILABLE, "removed or replaced");
+        assertFailure(
+                store.writeRows(CANDIDATE, createWrites(2, 1, createGroup("tags"))),
+                Code.UNAVAILABLE,
+                "removed or replaced");
+        await().during(Duration.ofSeconds(1)).until(() -> !listener.isCovered(1, startNanos, endNanos));
+    }
+
+    @Test
+    void copyWithARollbackJournalIsOpenedInWalMode() throws SQLException {
+        Path copy = directory.resolve("copy.db");
+        executeSql("VACUUM INTO '%s'".formatted(copy));
+
+        try (FeatureStore _ = FeatureStore.open("sqlite:" + copy)) {
+            assertThat(directory.resolve("copy.db-wal")).exists();
+        }
+    }
+
+    @Test
+    void fenceStopsAWriterThatDoesNotKnowIt() {
+        FeatureStore.setFenced(uri, Credentials.NONE, true);
+
+        assertThatThrownBy(() -> executeSql("REPLACE INTO user_rows VALUES (7, x'00')"))
+                .hasMessageContaining("takes no writes");
     }
 
     @Test

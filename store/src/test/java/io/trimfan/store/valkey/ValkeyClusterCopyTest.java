@@ -77,6 +77,35 @@ class ValkeyClusterCopyTest {
         assertThatThrownBy(this::copyCluster).hasMessageContaining("slots that are moving");
     }
 
+    @Test
+    void clusterThatLacksAWitnessedCommitIsNotCopied() {
+        try (ClusterConnection connection = openCluster()) {
+            connection
+                    .getCommands()
+                    .zadd(ValkeyKeys.encodeText("trimfan:witness:v1:{1}"), 5.0, ValkeyKeys.encodeText("10125:100"));
+        }
+
+        assertThatThrownBy(this::copyCluster).hasMessageContaining("lacks acknowledged writes");
+    }
+
+    @Test
+    void fenceCoversEverySlot() {
+        try (ClusterConnection connection = openCluster()) {
+            assertThat(connection.setFenced(true)).isFalse();
+            assertThat(connection.getCommands().dbsize()).isEqualTo(16_384);
+            assertThat(connection.getCommands().exists(ValkeyKeys.encodeText("trimfan:fence:v1:{379}")))
+                    .isOne();
+
+            assertThat(connection.setFenced(false)).isTrue();
+            assertThat(connection.getCommands().dbsize()).isZero();
+        }
+    }
+
+    private ClusterConnection openCluster() {
+        return ClusterConnection.open((StoreUri.Valkey) StoreUri.parse(getSourceUri()))
+                .orElseThrow();
+    }
+
     private void copyCluster() {
         try (StoreScan scan = ValkeyScan.openCluster((StoreUri.Valkey) StoreUri.parse(getSourceUri()))
                         .orElseThrow();

@@ -6,12 +6,14 @@ import static io.trimfan.store.FeatureStoreContract.createGroup;
 import static io.trimfan.store.FeatureStoreContract.createWrites;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.StallingProxy;
 import io.trimfan.store.backend.ShardState.Status;
+import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -171,6 +173,30 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
         primary.runOkCommand("FLUSHALL");
 
         assertFailure(startWrite(2), Code.UNAVAILABLE, "lacks acknowledged writes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FLUSHALL", "SWAPDB 0 1"})
+    void scanFailsIfTheServerLosesItsRowsMeanwhile(String command) throws IOException {
+        awaitResult(store.writeRows(CANDIDATE, createWrites(0, 100, createGroup("tags"))));
+        try (StoreScan scan = store.openScan()) {
+            assertThat(scan.readEntities()).hasSizeBetween(1, 99);
+
+            primary.runOkCommand(command);
+
+            assertThatThrownBy(scan::readEntities).hasMessageContaining("lacks acknowledged writes");
+        }
+    }
+
+    @Test
+    void scanOfLargeRowsAfterSmallOnesHasSmallPages() {
+        awaitResult(store.writeRows(CANDIDATE, createWrites(0, 8, createGroup("tags"))));
+        awaitResult(store.writeRows(CANDIDATE, createWrites(8, 40, createGroup("tags", new long[1 << 15]))));
+
+        try (StoreScan scan = store.openScan()) {
+            assertThat(scan.readEntities()).hasSize(8);
+            assertThat(scan.readEntities()).hasSizeBetween(1, 8);
+        }
     }
 
     @Test

@@ -1,0 +1,68 @@
+package io.trimfan.ingest.transfer;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.node.Credentials;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.StoreScan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A copy after which the source takes no writes, since the target would lack them. */
+public final class StoreMove {
+    private final String sourceUri;
+    private final Credentials sourceCredentials;
+
+    /** Null until this move has fenced the source. */
+    private @Nullable Boolean wasFenced;
+
+    private StoreMove(String sourceUri, Credentials sourceCredentials) {
+        this.sourceUri = sourceUri;
+        this.sourceCredentials = sourceCredentials;
+    }
+
+    /** Blocks. The source refuses writes from before its first scan. If the copy fails, it is left as it was found. */
+    public static EntityCounts moveStore(
+            String sourceUri, Credentials sourceCredentials, String targetUri, Credentials targetCredentials) {
+        StoreMove move = new StoreMove(sourceUri, sourceCredentials);
+        try {
+            return StoreTransfer.fillStore(move::openSource, targetUri, targetCredentials);
+        } catch (RuntimeException e) {
+            move.undoFence(e);
+            throw e;
+        }
+    }
+
+    /** Runs only once the target has been found usable. */
+    private StoreScan openSource() {
+        if (wasFenced == null) {
+            // A source that cannot be read is not worth stopping.
+            SourceScan.open(List.of(sourceUri), sourceCredentials).close();
+            try {
+                wasFenced = FeatureStore.setFenced(sourceUri, sourceCredentials, true);
+            } catch (TrimfanException e) {
+                throw new TrimfanException(
+                        e.getCode(),
+                        e,
+                        "cannot stop the source's writes, so nothing was copied: %s. Repeat the copy, or pass"
+                                + " --keep-source-writable. If the source now refuses writes, run 'trimfan admin resume-store-writes'",
+                        e.getMessage());
+            }
+        }
+        return SourceScan.open(List.of(sourceUri), sourceCredentials);
+    }
+
+    private void undoFence(RuntimeException cause) {
+        try {
+            if (wasFenced != null && !wasFenced) {
+                FeatureStore.setFenced(sourceUri, sourceCredentials, false);
+            }
+        } catch (TrimfanException e) {
+            cause.addSuppressed(e);
+            throw new TrimfanException(
+                    e.getCode(),
+                    cause,
+                    "%s. The source refuses writes until you run 'trimfan admin resume-store-writes'",
+                    cause.getMessage());
+        }
+    }
+}
