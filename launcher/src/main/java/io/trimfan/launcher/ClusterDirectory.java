@@ -5,9 +5,12 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
@@ -26,19 +29,46 @@ record ClusterDirectory(Path path) {
         }
     }
 
-    /** Creates the subdirectories. Of several launchers that do this at once, one succeeds. */
-    void createLayout() {
+    /**
+     * Creates the subdirectories, and runs {@code initializer}, which writes the manifest last. Of several launchers that do this
+     * at once, one succeeds. A lock file that outlives its process marks the state directory as an unfinished attempt.
+     */
+    void createLayout(Runnable initializer) {
+        Path lockFile = path.resolve("state.lock");
         try {
             Files.createDirectories(path.resolve("logs"));
-            Files.createDirectory(
-                    getStateDirectory(),
-                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            if (Files.exists(getStateDirectory()) && !Files.exists(lockFile)) {
+                throw createConflictError();
+            }
+            try (FileChannel channel =
+                    FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                if (channel.tryLock() == null || hasManifest()) {
+                    throw createConflictError();
+                }
+                deleteLayout();
+                Files.createDirectory(
+                        getStateDirectory(),
+                        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+                Files.deleteIfExists(getClusterFile());
+                initializer.run();
+                Files.delete(lockFile);
+            }
+        } catch (OverlappingFileLockException _) {
+            throw createConflictError();
         } catch (FileAlreadyExistsException e) {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION, "cannot create a cluster in %s: %s already exists", path, e.getFile());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private TrimfanException createConflictError() {
+        return new TrimfanException(
+                Code.FAILED_PRECONDITION,
+                "cannot create a cluster in %s: %s already exists",
+                path,
+                getStateDirectory());
     }
 
     boolean hasManifest() {

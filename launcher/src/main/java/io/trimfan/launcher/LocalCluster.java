@@ -19,6 +19,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The processes of a cluster on this machine. Thread-safe.
@@ -58,6 +60,7 @@ public final class LocalCluster implements AutoCloseable {
     private volatile boolean isNew;
     private volatile boolean isOwned;
     private volatile boolean isClosed;
+    private volatile @Nullable StartClaim claim;
 
     private LocalCluster(ClusterLayout layout, PortAllocator reservedPorts, boolean isNew) {
         this.layout = layout;
@@ -81,10 +84,12 @@ public final class LocalCluster implements AutoCloseable {
         PortAllocator ports = new PortAllocator();
         try {
             ClusterLayout layout = ClusterLayout.allocatePorts(spec, proxiedLinks, ports);
-            layout.getDirectory().createLayout();
-            layout.getSecrets().generateFiles(spec.listNodeIds(NodeRole.REGISTRY));
-            layout.getDirectory().writeManifest(spec, layout.nodes());
+            layout.getDirectory().createLayout(() -> {
+                layout.getSecrets().generateFiles(spec.listNodeIds(NodeRole.REGISTRY));
+                layout.getDirectory().writeManifest(spec, layout.nodes());
+            });
             LocalCluster cluster = new LocalCluster(layout, ports, true);
+            cluster.claim = StartClaim.acquire(layout.getDirectory());
             cluster.takeOwnership();
             return cluster;
         } catch (RuntimeException e) {
@@ -108,9 +113,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /**
      * Starts the nodes that are not running, and returns once all are ready. A failure kills them, unless part of the
-     * cluster was already running. A failed first start also frees the directory for another attempt.
+     * cluster was already running or another start has begun. A failed first start also frees the directory for another attempt.
      */
     public void startAllNodes() {
+        StartClaim ownClaim = StartClaim.acquire(directory);
+        claim = ownClaim;
         if (!isOwned && processes.values().stream().noneMatch(NodeProcess::isRunning)) {
             takeOwnership();
         }
@@ -118,15 +125,18 @@ public final class LocalCluster implements AutoCloseable {
             // No store node is ready before the other voters run.
             forEachNode(node -> launchNode(node.id()), NodeRole.FEATURE_STORE);
             startRoles(NodeRole.REGISTRY);
-            if (isNew) {
+            // An earlier first start may have been killed. Only its last step writes the cluster file.
+            boolean isFirstStart = isNew || !Files.exists(getClusterFilePath());
+            if (isFirstStart) {
                 createPartitions();
             }
             forEachNode(node -> waitUntilReady(node.id()), NodeRole.FEATURE_STORE);
-            if (!isNew) {
+            if (!isFirstStart) {
                 // Leaves load their models first, so that a ready root can answer for every partition.
                 startRoles(NodeRole.LEAF);
             }
             startRoles(NodeRole.ROOT, NodeRole.LEAF);
+            ownClaim.recordSuccess();
             YamlFiles.write(getClusterFilePath(), getClusterFile());
             isNew = false;
         } catch (RuntimeException e) {
@@ -250,10 +260,16 @@ public final class LocalCluster implements AutoCloseable {
     private synchronized void killAllNodes() {
         if (isOwned && !isClosed) {
             isClosed = true;
-            forEachNode(node -> killNode(node.id()), NodeRole.values());
-            if (isNew) {
-                directory.deleteLayout();
+            if (!layout.spec().detached()) {
+                // These nodes end with this JVM in any case.
+                forEachNode(node -> killNode(node.id()), NodeRole.values());
             }
+            Objects.requireNonNull(claim).runIfHeld(() -> {
+                forEachNode(node -> killNode(node.id()), NodeRole.values());
+                if (isNew && !Files.exists(getClusterFilePath())) {
+                    directory.deleteLayout();
+                }
+            });
         }
     }
 

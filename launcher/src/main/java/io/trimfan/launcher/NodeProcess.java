@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.apache.commons.io.FileUtils;
 
 /** Controls the process of one node. Its only state is in files, so any launcher can control it. Thread-safe. */
 final class NodeProcess {
@@ -42,6 +43,10 @@ final class NodeProcess {
 
     /** Runs {@code command} unless the node is already running. */
     synchronized void start(List<String> command, boolean detached) {
+        FileLocks.runLocked(pidFile.resolveSibling(node.id() + ".lock"), () -> startUnlessRunning(command, detached));
+    }
+
+    private void startUnlessRunning(List<String> command, boolean detached) {
         if (isRunning()) {
             return;
         }
@@ -56,6 +61,8 @@ final class NodeProcess {
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(Redirect.appendTo(logFile.toFile()))
                 .redirectErrorStream(true);
+        // If this launcher is killed before it writes the new PID, the old one would hide the process.
+        FileUtils.deleteQuietly(pidFile.toFile());
         Process process = detached ? Processes.startDetached(builder) : Processes.startAttached(builder);
         try {
             YamlFiles.write(pidFile, ProcessIdentity.of(process.pid()));

@@ -8,6 +8,8 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.ingest.transfer.EntityCounts;
 import io.trimfan.ingest.transfer.StoreTransfer;
 import io.trimfan.node.Credentials;
+import io.trimfan.store.backend.StoreUri;
+import io.trimfan.store.valkey.ShardHistories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
@@ -29,6 +32,17 @@ public final class ValkeyMigration {
 
     /** Migrates the stopped cluster in {@code path}, and returns what was copied. Does nothing for any other store. */
     public static Optional<EntityCounts> migrateStore(Path path) {
+        ClusterLayout layout = ClusterLayout.read(path);
+        // A second migration would delete the store that the first has filled, so it waits, and reads the manifest
+        // again.
+        return layout.spec().featureStore() instanceof StoreSpec.Valkey
+                ? FileLocks.callLocked(
+                        layout.getDirectory().getStateDirectory().resolve("migration.lock"),
+                        () -> migrateUnderLock(path))
+                : Optional.empty();
+    }
+
+    private static Optional<EntityCounts> migrateUnderLock(Path path) {
         ClusterLayout oldLayout = ClusterLayout.read(path);
         if (!(oldLayout.spec().featureStore() instanceof StoreSpec.Valkey oldStore)) {
             return Optional.empty();
@@ -40,10 +54,14 @@ public final class ValkeyMigration {
         StoreSpec newStore = new StoreSpec.Replicated(1, 0);
         try (PortAllocator ports = new PortAllocator();
                 Closer servers = Closer.create()) {
-            List<String> sourceUris = new ArrayList<>();
-            for (Path primary : ValkeyPrimaries.findDirectories(directory.getStateDirectory(), oldStore)) {
-                sourceUris.add(startOldServer(primary, directory, ports.allocatePort(), servers));
+            List<List<String>> urisByShard = new ArrayList<>();
+            for (List<Path> shard : ValkeyPrimaries.findDirectories(directory.getStateDirectory(), oldStore)) {
+                urisByShard.add(new ArrayList<>());
+                for (Path server : shard) {
+                    urisByShard.getLast().add(startOldServer(server, directory, ports.allocatePort(), servers));
+                }
             }
+            List<String> sourceUris = selectCompleteServers(urisByShard);
             ClusterLayout layout =
                     oldLayout.replaceStore(oldLayout.spec().copyWith(path, newStore, /* detached= */ false), ports);
             ClusterFile target = startEmptyStore(layout, servers);
@@ -54,6 +72,18 @@ public final class ValkeyMigration {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Any server may have an old disk, so its role does not tell whether it has every acknowledged write. */
+    private static List<String> selectCompleteServers(List<List<String>> urisByShard) {
+        List<Integer> indexes = ShardHistories.selectCompleteCopies(urisByShard.stream()
+                .map(uris -> uris.stream()
+                        .map(uri -> ShardHistories.readServer((StoreUri.Valkey) StoreUri.parse(uri)))
+                        .toList())
+                .toList());
+        return IntStream.range(0, indexes.size())
+                .mapToObj(shard -> urisByShard.get(shard).get(indexes.get(shard)))
+                .toList();
     }
 
     static TrimfanException createNotMigratedError(Path directory) {

@@ -7,10 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 
-/** Finds the servers of a stopped trimfan 0.1 store that have every acknowledged write. */
+/** Orders the servers of a stopped trimfan 0.1 store by their last role. */
 final class ValkeyPrimaries {
     // A line of nodes.conf is ID ADDRESS FLAGS PRIMARY_ID PING_TIME PONG_TIME CONFIG_EPOCH LINK_STATE SLOT...
     private static final int FLAGS_INDEX = 2;
@@ -19,37 +20,39 @@ final class ValkeyPrimaries {
 
     private ValkeyPrimaries() {}
 
-    /** Returns the data directory of each shard's primary. Server {@code i} belongs to shard {@code i % shardCount}. */
-    static List<Path> findDirectories(Path stateDirectory, StoreSpec.Valkey store) throws IOException {
-        List<Path> primaries = new ArrayList<>();
+    /**
+     * Returns the data directories of each shard, with its last primary first. One that was replaced while it was down still
+     * calls itself a primary, with a lower epoch. Server {@code i} belongs to shard {@code i % shardCount}.
+     */
+    static List<List<Path>> findDirectories(Path stateDirectory, StoreSpec.Valkey store) throws IOException {
+        List<List<Path>> shards = new ArrayList<>();
         for (int shard = 0; shard < store.shardCount(); shard++) {
-            List<Path> servers = Stream.iterate(shard, index -> index + store.shardCount())
-                    .limit(store.replicaCount() + 1L)
-                    .map(index -> stateDirectory.resolve("store-" + index))
-                    .toList();
-            primaries.add(servers.size() == 1 ? servers.getFirst() : selectLatestPrimary(servers));
-        }
-        return primaries;
-    }
-
-    /** A primary that was replaced while it was down still calls itself one, with a lower epoch. */
-    private static Path selectLatestPrimary(List<Path> servers) throws IOException {
-        Path primary = null;
-        long maxEpoch = NOT_PRIMARY;
-        for (Path server : servers) {
-            long epoch = readPrimaryEpoch(server);
-            if (epoch > maxEpoch) {
-                primary = server;
-                maxEpoch = epoch;
+            Map<Path, Long> epochsByServer = new LinkedHashMap<>();
+            for (int copy = 0; copy <= store.replicaCount(); copy++) {
+                Path server = stateDirectory.resolve("store-" + (shard + copy * store.shardCount()));
+                if (Files.isDirectory(server.resolve("appendonlydir"))) {
+                    epochsByServer.put(server, readPrimaryEpoch(server));
+                }
             }
+            if (epochsByServer.isEmpty()) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "no server of shard %d has an appendonlydir in %s",
+                        shard,
+                        stateDirectory);
+            }
+            shards.add(epochsByServer.entrySet().stream()
+                    .sorted(Map.Entry.<Path, Long>comparingByValue().reversed())
+                    .map(Map.Entry::getKey)
+                    .toList());
         }
-        if (primary == null) {
-            throw new TrimfanException(Code.FAILED_PRECONDITION, "none of the servers in %s was a primary", servers);
-        }
-        return primary;
+        return shards;
     }
 
     private static long readPrimaryEpoch(Path server) throws IOException {
+        if (!Files.exists(server.resolve("nodes.conf"))) {
+            return NOT_PRIMARY;
+        }
         return Files.readAllLines(server.resolve("nodes.conf")).stream()
                 .map(Splitter.on(' ')::splitToList)
                 .filter(words -> words.size() > CONFIG_EPOCH_INDEX

@@ -1,6 +1,7 @@
 package io.trimfan.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +14,7 @@ class ClusterDirectoryTest {
     @Test
     void readsAReleasedManifest(@TempDir Path path) throws IOException {
         ClusterDirectory directory = new ClusterDirectory(path);
-        directory.createLayout();
+        directory.createLayout(() -> {});
         Files.writeString(path.resolve("state/nodes.yaml"), """
                 format_version: 1
                 spec:
@@ -35,5 +36,20 @@ class ClusterDirectoryTest {
 
         assertThat(manifest.spec().partitionCount()).isEqualTo(40);
         assertThat(manifest.nodes()).containsExactly(new Node("r0", NodeRole.ROOT, null, List.of(14479)));
+    }
+
+    @Test
+    void creationThatEndedBeforeTheManifestIsRepeated(@TempDir Path path) {
+        ClusterDirectory directory = new ClusterDirectory(path);
+        assertThatThrownBy(() -> directory.createLayout(() -> {
+                    throw new IllegalStateException("killed");
+                }))
+                .hasMessage("killed");
+
+        directory.createLayout(() ->
+                assertThatThrownBy(() -> directory.createLayout(() -> {})).hasMessageContaining("already exists"));
+
+        assertThatThrownBy(() -> directory.createLayout(() -> {})).hasMessageContaining("already exists");
+        assertThat(directory.getStateDirectory()).isDirectory();
     }
 }

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +22,7 @@ class NodeProcessTest {
     @BeforeEach
     void createNode(@TempDir Path path) {
         directory = new ClusterDirectory(path);
-        directory.createLayout();
+        directory.createLayout(() -> {});
         node = new NodeProcess(new Node("p0-0", NodeRole.LEAF, "p0", List.of()), directory);
     }
 
@@ -90,5 +92,23 @@ class NodeProcessTest {
                 .hasMessageContaining("leaf p0-0 exited during start-up")
                 .hasMessageEndingWith("disk is full")
                 .hasMessageNotContaining("first line");
+    }
+
+    @Test
+    void concurrentLaunchersStartOneProcess(@TempDir Path path) throws IOException {
+        ClusterDirectory cluster = new ClusterDirectory(path);
+        cluster.createLayout(() -> {});
+        Node leaf = new Node("p0-1", NodeRole.LEAF, "p0", List.of());
+        try (ExecutorService launchers =
+                Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
+            for (int index = 0; index < 8; index++) {
+                launchers.execute(
+                        () -> new NodeProcess(leaf, cluster).start(List.of("sleep", "120"), /* detached= */ true));
+            }
+        }
+
+        new NodeProcess(leaf, cluster).kill();
+
+        assertThat(ProcessIdentity.findByLogFile(cluster.getLogFile("p0-1"))).isEmpty();
     }
 }

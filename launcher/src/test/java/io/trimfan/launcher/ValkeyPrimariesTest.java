@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,12 +21,16 @@ class ValkeyPrimariesTest {
         writeStateFile("store-3", "slave", 4);
 
         assertThat(ValkeyPrimaries.findDirectories(directory, new StoreSpec.Valkey(2, 1)))
-                .containsExactly(directory.resolve("store-2"), directory.resolve("store-1"));
+                .containsExactly(
+                        List.of(directory.resolve("store-2"), directory.resolve("store-0")),
+                        List.of(directory.resolve("store-1"), directory.resolve("store-3")));
     }
 
     private void writeStateFile(String nodeId, String role, int epoch) throws IOException {
         Files.writeString(
-                Files.createDirectory(directory.resolve(nodeId)).resolve("nodes.conf"), """
+                Files.createDirectories(directory.resolve(nodeId, "appendonlydir"))
+                        .resolveSibling("nodes.conf"),
+                """
                 aa 127.0.0.1:1@2 master - 0 0 9 connected 0-99
                 bb 127.0.0.1:3@4 myself,%s,nofailover - 0 0 %d connected
                 vars currentEpoch 9 lastVoteEpoch 0

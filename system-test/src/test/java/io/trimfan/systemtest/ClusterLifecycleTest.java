@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -181,6 +182,39 @@ class ClusterLifecycleTest {
             SampleData.assertScores(response);
             assertThat(response.get("candidate_revisions")).isEqualTo(revisions);
         }
+    }
+
+    @Test
+    void startFinishesAFirstStartThatWasKilled(@TempDir Path logDirectory) throws Exception {
+        Process firstStart = Cli.startCommand(
+                logDirectory.resolve("start.log"),
+                "cluster",
+                "start",
+                "--directory=" + directory,
+                "--partitions=1",
+                "--replicas=1");
+        await().atMost(TestCluster.TIMEOUT)
+                .pollInterval(Duration.ofMillis(10))
+                .until(() -> Files.exists(directory.resolve("state/registry-1.pid")));
+        firstStart.destroyForcibly().waitFor();
+
+        runClusterCommand("start").assertSuccess();
+
+        try (TestCluster cluster = new TestCluster(LocalCluster.open(directory))) {
+            SampleData.deployModel(cluster);
+            SampleData.assertScores(cluster.scoreJson(SampleData.REQUEST));
+        }
+    }
+
+    @Test
+    void firstStartThatEndsLateSparesTheClusterThatAnotherHasStarted() {
+        ClusterSpec spec =
+                ClusterSpec.builder(directory, 1).replicaCount(1).detached(true).build();
+        try (LocalCluster _ = LocalCluster.create(spec, Set.of())) {
+            runClusterCommand("start").assertSuccess();
+        }
+
+        assertThat(LocalCluster.open(directory).isReady("r0")).isTrue();
     }
 
     @Test

@@ -51,6 +51,24 @@ class StartHostTest {
     }
 
     @Test
+    void startsTheStoreBesideThatOfTheFirstRelease() throws Exception {
+        Path logs = Files.createDirectory(directory.resolve("logs"));
+        Process oldNode = new ProcessBuilder("sleep", "120")
+                .redirectOutput(logs.resolve("store.log").toFile())
+                .start();
+        try {
+            Files.writeString(logs.resolve("store.pid"), oldNode.pid() + "\n");
+
+            startStoreNode("v1").destroyForcibly();
+
+            assertThat(oldNode.isAlive()).isTrue();
+            assertThat(logs.resolve("valkey-store.pid")).hasContent(Long.toString(oldNode.pid()));
+        } finally {
+            oldNode.destroyForcibly();
+        }
+    }
+
+    @Test
     void refusesAnUnknownHost() {
         assertThatThrownBy(() -> startStoreNode("l")).hasMessageContaining("assigns no node to the host 'l'");
     }
