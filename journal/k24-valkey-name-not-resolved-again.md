@@ -1,0 +1,15 @@
+# K24: roots stayed on the old Valkey primary
+
+**Found.** An independent tester (a model) of the connectors moved the URI's host name to a promoted replica. 60 s later a root still scored the old primary's
+rows, and had sent no DNS query.
+
+**Cause.** Lettuce uses Netty's DNS resolver when that is on the class path. It caches for the record's TTL, reads the hosts file once, and ignores
+`networkaddress.cache.ttl`.
+
+**Fix.** `JdkResolverGroup` asks the JDK, off the event loop. The commands' HTTP client had Netty's resolver too, and now uses it. The clients of leaves, store
+nodes and peers already call the JDK for each connection. Lettuce's `SocketAddressResolver` was rejected, because it would block whichever thread
+connects.
+
+**Test.** `ValkeyHostNameTest`.
+
+**Cost.** A lookup per new connection, cached for 1 s.

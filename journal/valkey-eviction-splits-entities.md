@@ -1,0 +1,16 @@
+# Valkey evicted an entity's row and metadata separately
+
+**Found.** An independent tester (a model) of the clients filled a `rebuildable` store with `allkeys-lru`. 850 of 5,000 rows were scored 35 s after their expiry,
+and the rewrites of 802 evicted rows were skipped.
+
+**Cause.** They are two keys. A row without its metadata has no expiry, and metadata without its row still rejects older events.
+
+**Fix.** On a server that evicts, both keys of an entity get a time to live. That of the row ends a second after the entity's next expiry, so the server
+removes it if no sweep has rewritten it. It also marks a key as one of two: a write first deletes such a key if the other is missing.
+
+**Rejected.** One key per entity, which earlier releases could not read.
+
+**Test.** `ValkeyEvictionTest`.
+
+**Cost.** On such a server, a group that expires while no root runs takes its entity's other groups with it. Rows from before the fix have no mark until they
+are written again.

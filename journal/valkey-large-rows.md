@@ -1,0 +1,13 @@
+# A small write to many large Valkey rows ended a root
+
+**Found.** An independent tester (a model) of the clients wrote two values to each of 1,100 rows of 1 MiB. The root ran out of heap, and so did each start during
+their expiry.
+
+**Cause.** As in [K4](k04-large-entries-exhaust-the-heap.md), the writer and the scan bounded their reads by count.
+
+**Fix.** `EntitySizes` measures the entities first, and a pipeline takes at most 16 MiB. Each attempt now also advances its commit time, which had stayed at
+that of the first.
+
+**Test.** `ValkeyStandaloneSafetyTest.scanOfLargeRowsAfterSmallOnesHasSmallPages` covers the measurement, and only the tester's script the heap.
+
+**Cost.** A round trip for each pipeline of over 8 entities.
