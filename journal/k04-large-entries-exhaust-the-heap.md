@@ -9,10 +9,14 @@
 computed again and written in parts. No result changes, so old entries replay in bounded memory too. Reads may see such a part, which is
 committed. Checkpoints and scans wait for the whole entry. With [rule version 2](rule-versions.md), an entry also stops expiring entities at 32 MiB.
 
+Fetches had the same mistake: each could hold 256 MiB, and 24 clients that read 900 such rows ended a node. A fetch that passes 8 MiB now
+starts again on one of two threads, with the limit of a frame, 128 MiB.
+
 **Rejected.** Writing parts at once would expose a batch that fails later, which version 1 must roll back. Spilling to a file needs as much
 disk again, and more if a batch changes one entity repeatedly. Limiting requests helps neither expiries nor a log that already has the entry.
 
 **Test.** `LargeEntryTest` applies a write, a failing batch and an expiry to 160 MiB of rows in a heap of 144 MiB.
+`ReadSchedulerTest` covers the fetches. A node of 729a25e9 that was in the crash loop started with the fix in 15 s, and had the write in all 2,200 rows.
 
 **Cost.** The rows of a batch past 32 MiB are computed twice, and an expiry reads its row twice. The time of an entry still grows with the rows
 that it rewrites, and the shard's other writes wait for it.

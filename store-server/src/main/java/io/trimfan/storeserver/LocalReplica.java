@@ -49,11 +49,12 @@ final class LocalReplica implements ShardReplica {
     }
 
     @Override
-    public Rows readRows(Scope[] scopes, long[] ids) {
+    public Rows readRows(Scope[] scopes, long[] ids, long maxBytes) {
         events.rowsRead().increment(ids.length);
         return readWithProof((reader, proof) -> reader.readRows(
                 scopes,
                 ids,
+                maxBytes,
                 proof,
                 supervisor.getMonitor().getClock().findTimeMillis(proof.nanos()).orElse(0)));
     }

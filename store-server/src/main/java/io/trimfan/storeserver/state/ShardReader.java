@@ -1,6 +1,5 @@
 package io.trimfan.storeserver.state;
 
-import io.trimfan.core.Bytes;
 import io.trimfan.core.change.LiveRow;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
@@ -29,7 +28,7 @@ public final class ShardReader implements AutoCloseable {
      * Omits the groups that have expired by {@code proofMillis}, the shard's time at {@code proof}, or by the last entry's
      * time. After an outage, the first proofs precede the first new entry.
      */
-    public Rows readRows(Scope[] scopes, long[] ids, Proof proof, long proofMillis) {
+    public Rows readRows(Scope[] scopes, long[] ids, long maxBytes, Proof proof, long proofMillis) {
         long timeMillis = Math.max(proofMillis, clock.timeMillis());
         byte[] @Nullable [] rows = new byte[ids.length][];
         long[] ttlMillis = {};
@@ -37,7 +36,7 @@ public final class ShardReader implements AutoCloseable {
                 IntStream.range(0, ids.length)
                         .mapToObj(index -> Keys.ofEntity(scopes[index], ids[index]))
                         .toList(),
-                Bytes.MAX_BUFFER_SIZE);
+                maxBytes);
         for (int index = 0; index < ids.length; index++) {
             LiveRow live = clock.rule().readRow(StoredEntity.decode(values[index]), timeMillis);
             rows[index] = live.row();

@@ -1,5 +1,6 @@
 package io.trimfan.storeserver.state;
 
+import io.trimfan.core.Bytes;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
@@ -72,8 +73,12 @@ public interface ShardReplica {
     @Nullable
     Proof findProof();
 
-    /** Reads the row of {@code ids[i]} in {@code scopes[i]}, for every i. */
-    Rows readRows(Scope[] scopes, long[] ids);
+    /** Reads the row of {@code ids[i]} in {@code scopes[i]}, for every i. Throws {@code TOO_LARGE} past {@code maxBytes}. */
+    Rows readRows(Scope[] scopes, long[] ids, long maxBytes);
+
+    default Rows readRows(Scope[] scopes, long[] ids) {
+        return readRows(scopes, ids, Bytes.MAX_BUFFER_SIZE);
+    }
 
     /** Returns the JSON of a layout. A shard has the layouts of its own rows. */
     byte @Nullable [] readLayout(long layoutId);

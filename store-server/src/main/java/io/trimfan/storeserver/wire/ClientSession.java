@@ -163,13 +163,11 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
 
     /** Reads on the event loop while reads are quick, because waking another thread and being woken by it costs more. */
     private CompletableFuture<Reply> submitFetch(Predicate<Proof> condition, List<EntityKey> keys) {
-        Proof proof = replica.findProof();
-        return lastReadNanos < MAX_INLINE_READ_NANOS && proof != null && condition.test(proof)
-                ? completedFuture(readRows(keys))
-                : reads.submitRead(condition, () -> readRows(keys));
+        return reads.submitFetch(
+                condition, maxBytes -> readRows(keys, maxBytes), lastReadNanos < MAX_INLINE_READ_NANOS);
     }
 
-    private Reply readRows(List<EntityKey> keys) {
+    private Reply readRows(List<EntityKey> keys, long maxBytes) {
         if (!channel.isWritable()) {
             throw new TrimfanException(
                     Code.RESOURCE_EXHAUSTED,
@@ -183,7 +181,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
             ids[index] = keys.get(index).id();
         }
         long startNanos = System.nanoTime();
-        ShardReplica.Rows rows = replica.readRows(scopes, ids);
+        ShardReplica.Rows rows = replica.readRows(scopes, ids, maxBytes);
         lastReadNanos = System.nanoTime() - startNanos;
         return new Reply.Rows(
                 rows.proof().index(), System.nanoTime() - rows.proof().nanos(), rows.rows(), rows.ttlMillis());

@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
 import io.trimfan.storeserver.state.ShardReplica;
 import io.trimfan.storeserver.state.ShardReplica.Proof;
+import io.trimfan.transport.Frame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,12 +20,18 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Runs each read once the replica is recent enough for it, on threads that may wait for the disk. Thread-safe. */
 final class ReadScheduler implements AutoCloseable {
     private static final int MAX_READ_COUNT = 4096;
+
+    /** Every thread may hold a fetch of this size. Larger ones take turns, so that together they fit in the heap. */
+    static final int MAX_SMALL_FETCH_BYTES = 8 << 20;
+
+    static final int MAX_LARGE_FETCH_COUNT = 2;
 
     private record Read(
             Predicate<Proof> condition,
@@ -41,6 +49,8 @@ final class ReadScheduler implements AutoCloseable {
 
     /** One thread, so that many subscribers that catch up at once leave the others to the fetches. */
     private final ExecutorService feedReader = createPool("store-feed-", 1);
+
+    private final ExecutorService largeFetchReaders = createPool("store-large-reader-", MAX_LARGE_FETCH_COUNT);
 
     private final Semaphore permits = new Semaphore(MAX_READ_COUNT);
 
@@ -80,6 +90,22 @@ final class ReadScheduler implements AutoCloseable {
             }
         }
         return read.reply();
+    }
+
+    /**
+     * Runs {@code reader}, which throws {@code TOO_LARGE} if the rows have more bytes than its argument. With {@code inline},
+     * a small fetch that need not wait runs on this thread.
+     */
+    CompletableFuture<Reply> submitFetch(Predicate<Proof> condition, LongFunction<Reply> reader, boolean inline) {
+        Proof proof = replica.findProof();
+        Supplier<Reply> smallReader = () -> reader.apply(MAX_SMALL_FETCH_BYTES);
+        return StoreFutures.startOperation(() -> inline && proof != null && condition.test(proof)
+                        ? CompletableFuture.completedFuture(smallReader.get())
+                        : submitRead(condition, smallReader))
+                .exceptionallyCompose(
+                        failure -> StoreFutures.translateFailure(failure).getCode() == Code.TOO_LARGE
+                                ? submitRead(condition, () -> reader.apply(Frame.MAX_BODY_LENGTH), largeFetchReaders)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     CompletableFuture<Reply> submitFeedRead(Predicate<Proof> condition, Supplier<Reply> reader) {
@@ -125,5 +151,6 @@ final class ReadScheduler implements AutoCloseable {
     public void close() {
         readers.close();
         feedReader.close();
+        largeFetchReaders.close();
     }
 }

@@ -185,7 +185,7 @@ final class EntryApplierTest {
         Scope[] scopes = new Scope[ids.length];
         Arrays.fill(scopes, Scope.CANDIDATE);
         try (ShardReader reader = applier.openReader()) {
-            return reader.readRows(scopes, ids, new Proof(lastIndex, 0), 0);
+            return reader.readRows(scopes, ids, Long.MAX_VALUE, new Proof(lastIndex, 0), 0);
         }
     }
 
