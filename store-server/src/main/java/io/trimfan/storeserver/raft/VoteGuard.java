@@ -51,8 +51,10 @@ final class VoteGuard {
         latestStates.putAll(round.states());
         PollRound.Leader leader = round.findConfirmedLeader();
         if (leader != null && !leader.state().collectVoterIds().contains(nodeId)) {
-            // A listener has promised nothing, and a former voter's promises passed to its successor.
-            lowerFloors(leader.state().term(), LogPosition.NONE);
+            // A listener has promised nothing, and a former voter's promises passed to its successor. But an old or
+            // empty log
+            // still lists a former voter, so two of them could elect each other without the floor.
+            lowerFloors(leader.state().term(), new LogPosition(leader.state().term(), leader.commitIndex()));
             return;
         }
         // This node's own list of voters may be as old as its disk.

@@ -37,6 +37,21 @@ final class VoteGuardTest {
     }
 
     @Test
+    void aReplacedVoterVotesOnlyForALogThatHasItsReplacement() {
+        VoteGuard guard = new VoteGuard(2, true);
+        LogState empty = new LogState(0, LogPosition.NONE, false, null, List.of(Set.of(1, 2, 3)));
+        LogState follower = new LogState(4, new LogPosition(4, 90), true, null, List.of(Set.of(3, 4, 5)));
+        LogState leader = new LogState(4, new LogPosition(4, 91), true, 90L, follower.voterSets());
+
+        guard.recordRound(new PollRound(0, Map.of(2, empty, 3, leader, 4, follower)), false);
+
+        assertThat(guard.allowsLeader(4)).isTrue();
+        assertThat(guard.allowsPreVote(new LogPosition(1, 20))).isFalse();
+        assertThat(guard.allowsVote(5, new LogPosition(1, 20))).isFalse();
+        assertThat(guard.allowsVote(5, follower.lastEntry())).isTrue();
+    }
+
+    @Test
     void waitsForAVoterThatOnlyANewerLogNames() {
         VoteGuard guard = new VoteGuard(1, true);
         LogState old = new LogState(1, new LogPosition(1, 5), true, null, List.of(Set.of(1, 2, 3)));
