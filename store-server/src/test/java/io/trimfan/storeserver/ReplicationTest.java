@@ -153,6 +153,31 @@ final class ReplicationTest {
                         .containsExactly(1, 2, 3, 5));
     }
 
+    @Test
+    void aDroppedListenerReturnsWithALogThatIsLongerThanTheLeadersSnapshot() throws Exception {
+        store.setSnapshotBytes(1 << 20);
+        store.startAll();
+        store.setSnapshotBytes(256 << 20);
+        store.startNodes(4);
+        store.awaitWritable(4);
+        writeRows(store.getReplica(1), 1500, 1);
+        await().atMost(TestStore.TIMEOUT)
+                .ignoreExceptions()
+                .until(() ->
+                        !store.listFiles(store.awaitLeader(), "[0-9]+_[0-9]+").isEmpty());
+        writeRows(store.getReplica(1), ROW_COUNT, 2);
+        assertThat(readRevisions(store.getReplica(4), ROW_COUNT)).containsExactly(2L);
+        store.stopNodes(4);
+        store.awaitStatus(1, status -> status.members().size() == 3);
+
+        store.startNodes(4);
+        writeRows(store.getReplica(1), ROW_COUNT, 3);
+
+        assertThat(readRevisions(store.getReplica(4), ROW_COUNT)).containsExactly(3L);
+        assertThat(store.fetchMetric(4, "snapshots_installed_total")).isZero();
+        assertThat(store.fetchMetric(4, "replica_restarts_total")).isZero();
+    }
+
     private void replaceVoter(int oldId, int newId) {
         await().atMost(TestStore.TIMEOUT)
                 .ignoreExceptions()

@@ -107,31 +107,25 @@ final class LogFiles {
     /** Deletes the segments that the snapshot covers but that do not lead up to the later entries, and throws for any other gap. */
     void deleteDetachedSegments() throws IOException {
         int detachedCount = 0;
-        long nextIndex = snapshotEntry.index() + 1;
-        boolean isFirst = true;
+        LogPosition lastEntry = LogPosition.NONE;
         for (int index = 0; index < segments.size(); index++) {
             Segment segment = segments.get(index);
             if (segment.entries.isEmpty()) {
                 continue;
             }
             long firstIndex = segment.entries.getFirst().getIndex();
-            if (isFirst || firstIndex != nextIndex) {
+            if (firstIndex != lastEntry.index() + 1) {
                 if (firstIndex > snapshotEntry.index() + 1) {
                     throw new IOException("%s starts at index %d, but the snapshot and the intact entries end at %d"
-                            .formatted(segment.file, firstIndex, Math.max(nextIndex - 1, snapshotEntry.index())));
+                            .formatted(segment.file, firstIndex, Math.max(lastEntry.index(), snapshotEntry.index())));
                 }
                 detachedCount = index;
             }
-            isFirst = false;
-            nextIndex = segment.entries.getLast().getIndex() + 1;
+            lastEntry = LogPosition.of(segment.entries.getLast());
         }
-        // A node that is killed while it installs a snapshot keeps its previous log, which is shorter or of another
+        // A node that is killed while it installs a snapshot keeps its previous log, which is shorter or of an earlier
         // term.
-        boolean contradictsSnapshot = segments.stream()
-                .flatMap(segment -> segment.entries.stream())
-                .anyMatch(
-                        entry -> entry.getIndex() == snapshotEntry.index() && entry.getTerm() != snapshotEntry.term());
-        if (nextIndex <= snapshotEntry.index() || contradictsSnapshot) {
+        if (lastEntry.compareTo(snapshotEntry) < 0 || lastEntry.index() < snapshotEntry.index()) {
             detachedCount = segments.size();
         }
         // Newest first, so that the next start finds the same reason for the rest after a crash.

@@ -9,6 +9,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -74,6 +75,16 @@ public final class RaftReceiver {
                     && request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
                 // Ratis keeps the files of interrupted transfers.
                 FileUtils.deleteFully(division.getRaftStorage().getStorageDir().getTmpDir());
+            }
+            TermIndex snapshotEntry =
+                    TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+            if (division.getRaftLog().contains(snapshotEntry)
+                    && !division.getInfo().isLeader()) {
+                // Ratis skips the snapshot only if it knows that this entry is committed. Otherwise it installs the
+                // snapshot
+                // beneath the later entries, and its next append fails.
+                var _ = division.getRaftLog()
+                        .updateCommitIndex(snapshotEntry.getIndex(), request.getLeaderTerm(), false);
             }
             return server.installSnapshot(request).toByteArray();
         });
