@@ -3,7 +3,7 @@ package io.trimfan.launcher;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.net.HostAndPort;
-import io.trimfan.core.PortAllocator;
+import io.trimfan.node.PortAllocator;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.trimfan.core.PortAllocator;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.node.PortAllocator;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

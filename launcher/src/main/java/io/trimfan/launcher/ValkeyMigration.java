@@ -2,12 +2,12 @@ package io.trimfan.launcher;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
-import io.trimfan.core.PortAllocator;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.ingest.transfer.EntityCounts;
 import io.trimfan.ingest.transfer.StoreTransfer;
 import io.trimfan.node.Credentials;
+import io.trimfan.node.PortAllocator;
 import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.valkey.ShardHistories;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.trimfan.storeserver;
 
-import static io.trimfan.core.testing.TestPorts.allocatePort;
+import static io.trimfan.node.PortAllocator.reservePortUntilExit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -64,7 +64,7 @@ public final class TestStore implements AutoCloseable {
     }
 
     private static String allocateAddress() {
-        return "127.0.0.1:%d:%d:%d".formatted(allocatePort(), allocatePort(), allocatePort());
+        return "127.0.0.1:%d:%d:%d".formatted(reservePortUntilExit(), reservePortUntilExit(), reservePortUntilExit());
     }
 
     public void setCredentials(Credentials credentials) {

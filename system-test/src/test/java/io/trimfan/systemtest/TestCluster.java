@@ -15,12 +15,12 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.trimfan.core.Json;
-import io.trimfan.core.testing.TestPorts;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.NodeRole;
 import io.trimfan.node.Credentials;
+import io.trimfan.node.PortAllocator;
 import io.trimfan.node.Role;
 import io.trimfan.node.TlsFiles;
 import io.trimfan.registry.RegistryClient;
@@ -78,7 +78,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     static int findFreePort() {
-        return TestPorts.allocatePort();
+        return PortAllocator.reservePortUntilExit();
     }
 
     /** Returns the means to kill, pause and restart nodes: registry-1 to registry-3, store-1, r0, p0-0, p0-1, ... */

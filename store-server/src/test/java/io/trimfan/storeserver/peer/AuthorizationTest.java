@@ -1,6 +1,6 @@
 package io.trimfan.storeserver.peer;
 
-import static io.trimfan.core.testing.TestPorts.allocatePort;
+import static io.trimfan.node.PortAllocator.reservePortUntilExit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,7 +68,7 @@ final class AuthorizationTest {
 
     @Test
     void theNodeTokenReplicatesWhileAVoterRunsALegacyRelease() throws IOException {
-        int port = allocatePort();
+        int port = reservePortUntilExit();
         try (var _ = new PeerServer("127.0.0.1", port, CREDENTIALS, new PeerServer.Handler() {
             @Override
             public NodeIdentity findIdentity() {

@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.trimfan.core.testing.TestPorts;
+import io.trimfan.node.PortAllocator;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,7 +41,7 @@ public final class ValkeyServer implements AutoCloseable {
     }
 
     static int findFreePort() {
-        return TestPorts.allocatePort();
+        return PortAllocator.reservePortUntilExit();
     }
 
     /** The build runs these tests once with each server. */

@@ -1,4 +1,4 @@
-package io.trimfan.core;
+package io.trimfan.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,7 +1,8 @@
-package io.trimfan.core;
+package io.trimfan.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,11 +30,17 @@ public final class PortAllocator implements AutoCloseable {
     private static final int FIRST_PORT = 10_240;
     private static final int BLOCK_SIZE = 64;
     private static final int BLOCK_COUNT = 300;
+    private static final PortAllocator PROCESS_ALLOCATOR = new PortAllocator();
 
     private final Iterator<Integer> untriedBlockStarts =
             listBlockStarts(readFirstEphemeralPort()).iterator();
     private final List<ServerSocket> reservations = new ArrayList<>();
     private final Queue<Integer> freePorts = new ArrayDeque<>();
+
+    /** Returns a port whose block stays reserved until this process exits. Thread-safe. */
+    public static synchronized int reservePortUntilExit() {
+        return PROCESS_ALLOCATOR.allocatePort();
+    }
 
     public int allocatePort() {
         while (freePorts.isEmpty() && untriedBlockStarts.hasNext()) {
