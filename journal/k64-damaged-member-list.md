@@ -1,0 +1,16 @@
+# K64: a damaged list of members went unnoticed
+
+**Found.** An independent tester (a model) of the store. With one flipped bit in `raft-meta.conf`, the shard was "redundant", but elected nobody after
+its leader died.
+
+**Cause.** Ratis stores that file without a checksum, and it is the only copy once the log is purged.
+
+**Fix.** `MemberListFile` keeps a copy with a checksum, and restores the original at a start. For a file that was damaged before the upgrade, or left
+behind by a kill during a snapshot's installation, `VoterListCheck` fails a replica whose voters differ from the leader's although its log has caught
+up. It is then copied.
+
+**Test.** `DamagedFileTest.aDamagedListOfMembersIsRepaired`, with and without the copy. The tester's script passes.
+
+**Rejected.** A checksum alone. A crash of all voters between the two writes would look like damage on each.
+
+**Cost.** One more file, and an fsync per election.
