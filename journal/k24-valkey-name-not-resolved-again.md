@@ -10,6 +10,9 @@ rows, and had sent no DNS query.
 nodes and peers already call the JDK for each connection. Lettuce's `SocketAddressResolver` was rejected, because it would block whichever thread
 connects.
 
-**Test.** `ValkeyHostNameTest`.
+A root that could not reach the new primary also kept reading the old one. It now stops after 6 s without a new connection, if that server lacks a
+known replica, as it does after a promotion. Its cached rows last 30 s from then, so with both faults a row can be about 36 s stale.
 
-**Cost.** A lookup per new connection, cached for 1 s.
+**Test.** `ValkeyHostNameTest`, and `ValkeyStandaloneSafetyTest.storeLeavesReplacedPrimaryEvenIfItCannotReachTheNewOne`.
+
+**Cost.** A lookup per new connection, cached for 1 s. An outage of DNS stops the reads while a replica is down too.

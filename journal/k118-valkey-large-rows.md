@@ -1,4 +1,4 @@
-# A small write to many large Valkey rows ended a root
+# K118: a small write to many large Valkey rows ended a root
 
 **Found.** An independent tester (a model) of the clients wrote two values to each of 1,100 rows of 1 MiB. The root ran out of heap, and so did each start during
 their expiry.

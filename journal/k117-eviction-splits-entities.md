@@ -1,4 +1,4 @@
-# Valkey evicted an entity's row and metadata separately
+# K117: Valkey evicted an entity's row and metadata separately
 
 **Found.** An independent tester (a model) of the clients filled a `rebuildable` store with `allkeys-lru`. 850 of 5,000 rows were scored 35 s after their expiry,
 and the rewrites of 802 evicted rows were skipped.
