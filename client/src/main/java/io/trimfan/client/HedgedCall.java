@@ -193,7 +193,9 @@ final class HedgedCall<Q, R> {
         if (reason == Reason.BAD_ANSWER) {
             root.recordBadAnswer(System.nanoTime() - attempt.startNanos, deadlineNanos);
         }
-        if (listOpenAttempts().isEmpty()) {
+        // The attempts that are older than the latest one have already been found slow.
+        boolean wasLatest = attempt == attempts.getLast();
+        if (wasLatest || listOpenAttempts().isEmpty()) {
             tryAnotherAttempt(reason);
         }
         if (listOpenAttempts().isEmpty()) {

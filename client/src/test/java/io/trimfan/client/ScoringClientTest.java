@@ -324,6 +324,34 @@ class ScoringClientTest {
         assertThatThrownBy(() -> ScoringClient.builder(List.of("roots"))).hasMessageContaining("'roots' has no port");
     }
 
+    @Test
+    void failedHedgeIsRepeatedWhileTheFirstAttemptHangs() {
+        try (FakeRoot third = new FakeRoot("third")) {
+            List<FakeRoot> roots = List.of(first, second, third);
+            connect(first, second, third);
+            roots.forEach(root -> root.paused = true);
+            CompletableFuture<ScoreResponse> response = client.score(REQUEST);
+            await().atMost(TIMEOUT).until(() -> countCalledRoots(roots) == 1);
+            List<FakeRoot> others =
+                    roots.stream().filter(root -> root.requestCount.get() == 0).toList();
+
+            await().atMost(TIMEOUT).until(() -> {
+                scheduler.fireTimers();
+                return client.getCounts().hedgeCount() == 1;
+            });
+            await().atMost(TIMEOUT).until(() -> countCalledRoots(roots) == 2);
+            boolean isFirstOtherHedged = others.getFirst().requestCount.get() > 0;
+            (isFirstOtherHedged ? others.getLast() : others.getFirst()).resume();
+            (isFirstOtherHedged ? others.getFirst() : others.getLast()).close();
+
+            assertThat(response).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    private static long countCalledRoots(List<FakeRoot> roots) {
+        return roots.stream().filter(root -> root.requestCount.get() > 0).count();
+    }
+
     private void connect(FakeRoot... roots) {
         Stream.of(roots).map(FakeRoot::getAddress).forEach(addresses::add);
         client = ScoringClient.builder(() -> Set.copyOf(addresses))

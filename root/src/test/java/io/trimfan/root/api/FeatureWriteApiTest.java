@@ -23,7 +23,9 @@ import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.root.scoring.ScoreResult;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Collections;
@@ -231,6 +233,25 @@ class FeatureWriteApiTest extends AbstractApiTest {
 
         assertThat(inputs.has("age")).isFalse();
         assertThat(inputs.get("_absent")).map(JsonNode::asText).contains("age");
+    }
+
+    @Test
+    void requestThatExpectsContinueIsNotUpgraded() throws IOException {
+        String body = "{\"scope\":\"user\",\"ids\":[1]}";
+        String call = formatCall(
+                "/v1/entities/delete",
+                body,
+                "Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: \r\nExpect: 100-continue");
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), api.server.getPort())) {
+            socket.setSoTimeout((int) ApiFixture.TIMEOUT.toMillis());
+            BufferedReader reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            socket.getOutputStream().write(call.replace(body, "").getBytes(UTF_8));
+            assertThat(reader.readLine()).isEqualTo("HTTP/1.1 100 Continue");
+
+            socket.getOutputStream().write(body.getBytes(UTF_8));
+            assertThat(reader.lines().filter(line -> line.startsWith("HTTP/")).findFirst())
+                    .contains("HTTP/1.1 200 OK");
+        }
     }
 
     private static String formatCall(String path, String body, String connection) {

@@ -64,7 +64,8 @@ public final class ClientPort implements AutoCloseable {
         InetSocketAddress socketAddress = new InetSocketAddress(address.getHost(), address.getPort());
         try {
             if (tls == null) {
-                builder.http(socketAddress);
+                builder.http(socketAddress)
+                        .childChannelPipelineCustomizer(pipeline -> pipeline.addFirst(new UpgradeFilter()));
             } else {
                 tls.checkPrivateKeyPermissions();
                 builder.https(socketAddress)
