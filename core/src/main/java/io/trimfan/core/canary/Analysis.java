@@ -25,7 +25,7 @@ public record Analysis(
         long pairCount,
         @Nullable Double meanScoreDifference) {
     /** A fail needs less traffic than a pass, so that a broken canary reaches few users. */
-    private static final int MIN_FAIL_REQUEST_COUNT = 30;
+    static final int MIN_FAIL_REQUEST_COUNT = 30;
 
     /** One version's totals, and its score quantiles, which are null without scores. */
     public record Traffic(

@@ -16,6 +16,18 @@ public record CanaryReport(String model, Canary canary, List<Samples> buckets) {
     /** The body of {@code GET /v1/canaries}. */
     public record Document(List<CanaryReport> reports) {}
 
+    /** Commands of release 0.2 refuse a report that has exact scores. */
+    public CanaryReport withoutExactScores() {
+        return new CanaryReport(
+                model,
+                canary,
+                buckets.stream()
+                        .map(bucket -> new Samples(
+                                bucket.stable().withoutExactScores(),
+                                bucket.canary().withoutExactScores()))
+                        .toList());
+    }
+
     /** Merges those of {@code reports} that are about {@code canary}, and not about an earlier one. */
     public static CanaryReport merge(String model, Canary canary, List<CanaryReport> reports) {
         List<CanaryReport> current = reports.stream()

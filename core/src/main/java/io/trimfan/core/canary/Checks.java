@@ -85,12 +85,17 @@ final class Checks {
     }
 
     private Check checkScoreDistance() {
-        double score = total.stable().scores().findLargestGap(total.canary().scores());
+        ScoreDistribution stable = new ScoreDistribution(total.stable());
+        ScoreDistribution canary = new ScoreDistribution(total.canary());
+        float score = stable.findLargestGap(canary);
         ToDoubleFunction<Samples> distance =
-                samples -> Math.abs(samples.canary().scores().computeShareAbove(score)
-                        - samples.stable().scores().computeShareAbove(score));
+                samples -> Math.abs(new ScoreDistribution(samples.canary()).computeShareAbove(score)
+                        - new ScoreDistribution(samples.stable()).computeShareAbove(score));
         double limit = Threshold.MAX_SCORE_DISTANCE.getValue(thresholds);
         Verdict verdict = jackknife.testExcess(samples -> distance.applyAsDouble(samples) - limit);
+        if (verdict == Verdict.PASS && stable.computeUnresolvedShare(canary) > limit) {
+            verdict = Verdict.INCONCLUSIVE;
+        }
         return Check.of(
                 SCORE_DISTANCE,
                 verdict,

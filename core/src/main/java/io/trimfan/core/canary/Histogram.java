@@ -78,26 +78,6 @@ public final class Histogram {
         return Double.isNaN(value) ? Double.NaN : (double) countAbove[0] / valueCount;
     }
 
-    /** Returns the value at which the two cumulative distributions differ most. That difference is the Kolmogorov-Smirnov distance. */
-    double findLargestGap(Histogram other) {
-        double totalCount = getCount();
-        double otherTotalCount = other.getCount();
-        Map<Integer, Double> differences = new TreeMap<>();
-        forEachBin((bin, count) -> differences.put(bin, count / totalCount));
-        other.forEachBin((bin, count) -> differences.merge(bin, -count / otherTotalCount, Double::sum));
-        double gap = 0;
-        double maxGap = 0;
-        int maxBin = 0;
-        for (Map.Entry<Integer, Double> entry : differences.entrySet()) {
-            gap += entry.getValue();
-            if (Math.abs(gap) > maxGap) {
-                maxGap = Math.abs(gap);
-                maxBin = entry.getKey();
-            }
-        }
-        return toValue(maxBin);
-    }
-
     @JsonValue
     Map<Integer, Long> getCountByBin() {
         Map<Integer, Long> countByBin = new TreeMap<>();
@@ -128,13 +108,13 @@ public final class Histogram {
         }
     }
 
-    private static int toBin(float value) {
+    static int toBin(float value) {
         float magnitude = Math.min(Math.abs(value), MAX_MAGNITUDE);
         int bin = magnitude < MIN_MAGNITUDE ? 0 : Float.floatToRawIntBits(magnitude) >> BIN_SHIFT;
         return value < 0 ? -bin : bin;
     }
 
-    private static double toValue(int bin) {
+    static double toValue(int bin) {
         return Integer.signum(bin)
                 * (double) Float.intBitsToFloat((Math.abs(bin) << BIN_SHIFT) | (1 << (BIN_SHIFT - 1)));
     }

@@ -1,5 +1,8 @@
 package io.trimfan.core.canary;
 
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -11,8 +14,14 @@ import java.util.Map;
  * @param latencyMs from a call's first attempt to its answer
  * @param scoringMs the time that the model took on the leaf
  * @param scores a few from each result
+ * @param exactScores some of {@code scores}; empty from a root of release 0.2
  */
-public record Sample(Map<Sum, Double> sums, Histogram latencyMs, Histogram scoringMs, Histogram scores) {
+public record Sample(
+        Map<Sum, Double> sums,
+        Histogram latencyMs,
+        Histogram scoringMs,
+        Histogram scores,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) ExactScores exactScores) {
     /** What a sample adds up. */
     public enum Sum {
         REQUESTS,
@@ -40,8 +49,23 @@ public record Sample(Map<Sum, Double> sums, Histogram latencyMs, Histogram scori
         }
     }
 
+    public Sample {
+        exactScores = requireNonNullElseGet(exactScores, ExactScores::new);
+    }
+
     public static Sample createEmpty() {
-        return new Sample(new EnumMap<>(Sum.class), new Histogram(), new Histogram(), new Histogram());
+        return new Sample(
+                new EnumMap<>(Sum.class), new Histogram(), new Histogram(), new Histogram(), new ExactScores());
+    }
+
+    /** {@code score} must not be NaN. */
+    public void addScore(float score) {
+        scores.addValue(score);
+        exactScores.addScore(score);
+    }
+
+    Sample withoutExactScores() {
+        return new Sample(sums, latencyMs, scoringMs, scores, new ExactScores());
     }
 
     public void addToSum(Sum sum, double amount) {
@@ -63,5 +87,6 @@ public record Sample(Map<Sum, Double> sums, Histogram latencyMs, Histogram scori
         latencyMs.addCounts(other.latencyMs, sign);
         scoringMs.addCounts(other.scoringMs, sign);
         scores.addCounts(other.scores, sign);
+        exactScores.addScores(other.exactScores, sign);
     }
 }

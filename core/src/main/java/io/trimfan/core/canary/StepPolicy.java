@@ -33,6 +33,12 @@ public record StepPolicy(Duration minDuration, Duration timeout, double minReque
         if (elapsed.compareTo(minDuration) < 0) {
             return Decision.WAIT;
         }
+        // Under 5 users there is no verdict, however many of their requests get no score.
+        if (current.hasScoredNothing()
+                && (current.canary().requestCount() >= Analysis.MIN_FAIL_REQUEST_COUNT
+                        || elapsed.compareTo(timeout) >= 0)) {
+            return Decision.ROLL_BACK;
+        }
         boolean isAcceptable = isLastStep
                 ? current.verdict() == Verdict.PASS
                 : current.objections().isEmpty() && current.checks().stream().allMatch(StepPolicy::isPromising);

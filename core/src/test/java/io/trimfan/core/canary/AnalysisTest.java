@@ -1,7 +1,9 @@
 package io.trimfan.core.canary;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.Json;
 import io.trimfan.core.canary.Sample.Sum;
 import io.trimfan.core.canary.StepPolicy.Decision;
 import io.trimfan.core.deployment.Canary;
@@ -10,8 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.DoubleFunction;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AnalysisTest {
     private static final Canary CANARY = Canary.selectUsers("2", 50, Canary.Mode.USERS);
@@ -46,6 +52,61 @@ class AnalysisTest {
                 .isEqualTo(Verdict.PASS);
         assertThat(analyze(2000, 20, sample -> addCall(sample, 5, 0.5)).verdict())
                 .isEqualTo(Verdict.FAIL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0.5, 0.005, 0.01, FAIL",
+        "0.5, 0.005, 0.0005, PASS",
+        "-1000, 0.1, 0.05, FAIL",
+        "1e-12, 1e-12, 1e-12, FAIL",
+        "1e12, 1e12, 1e12, FAIL",
+        "0.5, 0, 0, PASS",
+        "0.5, 0, 0.001, FAIL"
+    })
+    void scoreDistanceIsMeasuredWithinOneBin(double minScore, double range, double shift, Verdict expected) {
+        CanaryReport report = createScoreReport(
+                () -> minScore + range * random.nextDouble(), () -> minScore + shift + range * random.nextDouble());
+        assertThat(analyzeThroughJson(report, Map.of()).verdict()).isEqualTo(expected);
+    }
+
+    @Test
+    void shiftWithinOneBinIsFoundAmongWidelySpreadScores() {
+        DoubleFunction<DoubleSupplier> mixture = peak -> () -> random.nextBoolean() ? peak : random.nextDouble(-9, 9);
+        assertThat(analyzeThroughJson(createScoreReport(mixture.apply(0.501), mixture.apply(0.502)), Map.of())
+                        .verdict())
+                .isEqualTo(Verdict.FAIL);
+        assertThat(analyzeThroughJson(
+                                createScoreReport(mixture.apply(0.501), mixture.apply(0.501)),
+                                Map.of("max_score_distance", 0.05))
+                        .verdict())
+                .isEqualTo(Verdict.PASS);
+    }
+
+    @Test
+    void reportWithoutExactScoresPassesOnlyIfNoBinCanHideDistance() {
+        CanaryReport narrow = createScoreReport(() -> 0.501, () -> 0.502).withoutExactScores();
+        CanaryReport wide =
+                createScoreReport(random::nextDouble, random::nextDouble).withoutExactScores();
+
+        assertThat(Json.toBytes(narrow)).asString(UTF_8).doesNotContain("exact_scores");
+        assertThat(analyzeThroughJson(narrow, Map.of()).verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+        assertThat(analyzeThroughJson(wide, Map.of()).verdict()).isEqualTo(Verdict.PASS);
+    }
+
+    @Test
+    void canaryThatScoresNothingForFewUsersIsRolledBack() {
+        StepPolicy policy = new StepPolicy(Duration.ofSeconds(10), Duration.ofSeconds(60), 300);
+        Consumer<Sample> unscoredCall = sample -> {
+            addCall(sample);
+            sample.addToSum(Sum.UNSCORED_CANDIDATES, 1);
+        };
+        assertThat(policy.decideStep(EMPTY, analyze(30, 2, unscoredCall), Duration.ofSeconds(10), false))
+                .isEqualTo(Decision.ROLL_BACK);
+        assertThat(policy.decideStep(EMPTY, analyze(1, 1, unscoredCall), Duration.ofSeconds(59), false))
+                .isEqualTo(Decision.WAIT);
+        assertThat(policy.decideStep(EMPTY, analyze(1, 1, unscoredCall), Duration.ofSeconds(60), false))
+                .isEqualTo(Decision.ROLL_BACK);
     }
 
     @Test
@@ -108,13 +169,32 @@ class AnalysisTest {
         return report;
     }
 
+    private CanaryReport createScoreReport(DoubleSupplier stableScores, DoubleSupplier canaryScores) {
+        CanaryReport report = CanaryReport.merge("click", CANARY, List.of());
+        for (int index = 0; index < 10_000; index++) {
+            Samples bucket = report.buckets().get(index % CanaryReport.BUCKET_COUNT);
+            addScoredCall(bucket.stable(), 5, stableScores.getAsDouble());
+            addScoredCall(bucket.canary(), 5, canaryScores.getAsDouble());
+        }
+        return report;
+    }
+
+    private static Analysis analyzeThroughJson(CanaryReport report, Map<String, Double> thresholds) {
+        CanaryReport parsed = Json.parse(Json.toBytes(report), CanaryReport.class, "report");
+        return Analysis.of(CanaryReport.merge("click", CANARY, List.of(parsed)), thresholds);
+    }
+
     private void addCall(Sample sample) {
         addCall(sample, 5, 0);
     }
 
     private void addCall(Sample sample, float latencyMs, double scoreShift) {
+        addScoredCall(sample, latencyMs, random.nextDouble() + scoreShift);
+    }
+
+    private static void addScoredCall(Sample sample, float latencyMs, double score) {
         Stream.of(Sum.REQUESTS, Sum.CALLS, Sum.CANDIDATES).forEach(sum -> sample.addToSum(sum, 1));
         sample.latencyMs().addValue(latencyMs);
-        sample.scores().addValue((float) (random.nextDouble() + scoreShift));
+        sample.addScore((float) score);
     }
 }

@@ -82,8 +82,11 @@ record OperatorRoutes(
 
     private CanaryReport.Document listCanaryReports() {
         String model = ServiceRequestContext.current().queryParam("model");
+        boolean includesExactScores =
+                "true".equals(ServiceRequestContext.current().queryParam("exact_scores"));
         return new CanaryReport.Document(service.getCanaryReports().stream()
                 .filter(report -> model == null || model.equals(report.model()))
+                .map(report -> includesExactScores ? report : report.withoutExactScores())
                 .toList());
     }
 

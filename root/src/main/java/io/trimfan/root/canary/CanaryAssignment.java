@@ -123,7 +123,7 @@ public final class CanaryAssignment {
         for (int index = 0; samplesScores && index < SAMPLED_SCORE_COUNT; index++) {
             float score = scores[(offset + index * scores.length / SAMPLED_SCORE_COUNT) % scores.length];
             if (!Float.isNaN(score)) {
-                sample.scores().addValue(score);
+                sample.addScore(score);
             }
         }
     }
