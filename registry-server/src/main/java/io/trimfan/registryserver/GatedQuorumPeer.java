@@ -13,8 +13,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +46,6 @@ final class GatedQuorumPeer extends QuorumPeer {
     private volatile long electionZxid; // Other threads must not read the database, which synchronization replaces.
     private volatile boolean isVerified;
     private volatile boolean mayVote;
-    private volatile boolean requiresNewEpoch;
     private volatile long backoffMillis;
     private List<Integer> loggedUnreachableIds = List.of();
 
@@ -67,10 +69,6 @@ final class GatedQuorumPeer extends QuorumPeer {
         return electionCount.get();
     }
 
-    boolean requiresNewEpoch() {
-        return requiresNewEpoch;
-    }
-
     MemberStatus getMemberStatus() {
         try {
             return new MemberStatus(
@@ -88,6 +86,18 @@ final class GatedQuorumPeer extends QuorumPeer {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public void setZKDatabase(ZKDatabase defaultDatabase) {
+        super.setZKDatabase(new QuotaFreeDatabase(getTxnFactory()));
+    }
+
+    @Override
+    protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
+        return options.credentials().isEnabled()
+                ? new Leader(this, new WriteGuardedLeaderServer(log, this, getZkDb()))
+                : super.makeLeader(log);
     }
 
     @Override
@@ -193,7 +203,8 @@ final class GatedQuorumPeer extends QuorumPeer {
 
     private void recordDecision(Decision decision) {
         if (decision == Decision.VOTE_AFTER_POSSIBLE_LOSS || decision == Decision.VOTE_BY_OVERRIDE) {
-            requiresNewEpoch = true;
+            LOGGER.warn(
+                    "Changes may have been lost, so compare 'rollout history' and 'model list' with what you expect");
         }
         if (decision == Decision.VOTE_BY_OVERRIDE) {
             // An unreachable member may have led an epoch that no voter saw. Reusing its zxids would corrupt that

@@ -1,5 +1,7 @@
 package io.trimfan.registryserver;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.net.HostAndPort;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -41,12 +43,12 @@ public final class RegistryServer implements AutoCloseable {
     private final Thread initializer;
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private volatile boolean isInitialized;
+    private volatile boolean isClosed;
 
     private RegistryServer(RegistryOptions options) throws IOException {
         this.options = options;
         Files.createDirectories(options.dataDirectory());
         override = new QuorumOverride(options.dataDirectory());
-        override.deleteFile();
         QuorumPeerConfig config = ZooKeeperConfiguration.createConfig(options);
         StatusExchange statusExchange = new StatusExchange(options);
         peer = new GatedQuorumPeer(options, statusExchange, override);
@@ -79,6 +81,7 @@ public final class RegistryServer implements AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
         initializer.interrupt();
         adminServer.close();
         snapshotPurger.shutdown();
@@ -95,28 +98,44 @@ public final class RegistryServer implements AutoCloseable {
         };
         try {
             main.runFromConfig(config);
+            checkState(isClosed, "ZooKeeper stopped on the error that is logged above");
             termination.complete(true);
         } catch (IOException | AdminServerException | RuntimeException e) {
             reportFailure(e);
         }
     }
 
+    /**
+     * Starts a new epoch under every leader. Only a voter of the gate can suspect a loss, and it may be killed before it
+     * acts. When all disks are equally old, no member can.
+     */
     private void runInitializer() {
         try {
-            while (!peer.isServing() || !tryInitializeCluster()) {
+            long initializedLeaderEpoch = -1;
+            while (true) {
+                if (peer.isServing()) {
+                    long leaderEpoch = peer.getCurrentEpoch();
+                    if (leaderEpoch == initializedLeaderEpoch || tryInitializeCluster(leaderEpoch)) {
+                        initializedLeaderEpoch = leaderEpoch;
+                        isInitialized = true;
+                        if (peer.isServing()) {
+                            override.deleteFile();
+                        }
+                    }
+                }
                 Thread.sleep(POLL_INTERVAL);
             }
-            override.deleteFile();
-            isInitialized = true;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         } catch (IOException | RuntimeException e) {
-            reportFailure(e);
+            if (!isClosed) {
+                reportFailure(e);
+            }
         }
     }
 
     /** Returns false if the quorum was lost meanwhile. */
-    private boolean tryInitializeCluster() {
+    private boolean tryInitializeCluster(long leaderEpoch) {
         HostAndPort address =
                 HostAndPort.fromParts(options.getMember(options.id()).host(), options.clientPort());
         try (RegistryClient client = RegistryClient.connect(address.toString(), options.credentials())) {
@@ -125,11 +144,7 @@ public final class RegistryServer implements AutoCloseable {
                 znodes.applyAccessPolicy(RegistryPaths.BASE);
                 return true;
             });
-            if (peer.requiresNewEpoch()) {
-                LOGGER.warn(
-                        "Started registry epoch {}, because changes may have been lost",
-                        new RecoveryAdmin(client).startNewEpoch());
-            }
+            LOGGER.info("The registry is in epoch {}", new RecoveryAdmin(client).startNewEpoch(leaderEpoch));
             return true;
         } catch (TrimfanException e) {
             if (e.getCode() != Code.UNAVAILABLE) {

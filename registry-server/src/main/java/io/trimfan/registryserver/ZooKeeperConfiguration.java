@@ -90,6 +90,9 @@ final class ZooKeeperConfiguration {
         setProperty("connectToLearnerMasterLimit", 4_000 / TICK_MILLIS);
         setProperty("maxSessionTimeout", RegistrySession.SESSION_TIMEOUT.toMillis());
         setProperty("fastleader.maxNotificationInterval", 2_000);
+        // Closing a TLS socket waits for blocked I/O, so a silent peer would stop the thread that leads or follows.
+        setProperty("leader.closeSocketAsync", true);
+        setProperty("learner.closeSocketAsync", true);
     }
 
     private void configureResources() {

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -106,6 +107,15 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
         new ModelAdmin(client).publishVersion(createArtifact("2", CTR), "ada");
         new RolloutAdmin(client).deployModel("click", "1", List.of("p0", "p1"), createRequest());
         return client;
+    }
+
+    /** Makes later clients use the tree whose epoch the server maintains. It keeps its content between tests. */
+    public void selectServerRoot() {
+        chroot = "";
+    }
+
+    public Path getDataDirectory() {
+        return options.dataDirectory();
     }
 
     /** Makes later clients see an empty registry. */

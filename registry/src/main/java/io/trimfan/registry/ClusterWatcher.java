@@ -99,9 +99,13 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
             sessionId = znodes.getSessionId();
             valueByPath.clear();
         }
+        // A new epoch may follow a loss of changes, for which no other watch fires.
+        if (changedPaths.remove(RegistryPaths.CLUSTER)) {
+            valueByPath.clear();
+        }
         RecordReader reader = new RecordReader(znodes.withWatcher(this));
-        String clusterId = getValue(
-                RegistryPaths.CLUSTER, String.class, () -> reader.getCluster().clusterId());
+        String clusterId = (String) valueByPath.computeIfAbsent(
+                RegistryPaths.CLUSTER, _ -> reader.getCluster().clusterId());
         checkClusterId(clusterId);
         Topology topology = getValue(RegistryPaths.TOPOLOGY, Topology.class, reader::getTopology);
         Map<String, Deployment> deployments = new HashMap<>();

@@ -3,14 +3,17 @@ package io.trimfan.registry;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.registry.storage.RecordCodec;
-import io.trimfan.registry.storage.RecordReader;
+import io.trimfan.registry.storage.Registrations;
 import io.trimfan.registry.storage.RegistryPaths;
 import io.trimfan.registry.storage.RegistrySession;
 import io.trimfan.registry.storage.Znodes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -22,14 +25,20 @@ final class NodeRegistration implements AutoCloseable {
 
     private final RegistrySession session;
     private final RetryingTask task = new RetryingTask("registry-registration", this::storeLatestEntry);
+    private final Watcher recordWatcher = _ -> task.requestRun();
+
+    /** Only an update or a connection replaces another session's record, so that two nodes with one ID do not alternate. */
+    private final AtomicLong claimCount = new AtomicLong();
+
+    private long storedClaimCount;
     private volatile @Nullable Entry latestEntry;
-    private @Nullable Entry storedEntry;
+    private volatile boolean mayBeRegistered;
 
     NodeRegistration(RegistrySession session) {
         this.session = session;
         session.addConnectionListener(isConnected -> {
             if (isConnected) {
-                task.requestRun();
+                claimRecord();
             }
         });
     }
@@ -37,60 +46,81 @@ final class NodeRegistration implements AutoCloseable {
     /** Stores {@code record} at the ephemeral {@code path}, and a leaf's {@code endpoint} persistently. */
     void updateRecord(String path, Object record, @Nullable LeafEndpoint endpoint) {
         latestEntry = new Entry(path, record, endpoint);
+        claimRecord();
+    }
+
+    private void claimRecord() {
+        claimCount.incrementAndGet();
         task.requestRun();
     }
 
     private void storeLatestEntry() {
+        long currentClaimCount = claimCount.get();
         Entry entry = latestEntry;
         if (entry != null) {
-            storedEntry = session.runOperation(znodes -> storeEntry(znodes, entry));
+            session.runOperation(znodes -> storeEntry(znodes, entry, currentClaimCount != storedClaimCount));
+            storedClaimCount = currentClaimCount;
         }
     }
 
-    private Entry storeEntry(Znodes znodes, Entry entry) {
-        Stat stat = znodes.findStat(entry.path());
-        if (stat != null && stat.getEphemeralOwner() == znodes.getSessionId() && entry.equals(storedEntry)) {
-            return entry;
+    /** Compares with what is stored, since a registry that loses changes can keep the session. Returns whether it wrote. */
+    private boolean storeEntry(Znodes znodes, Entry entry, boolean mayReplace) {
+        Stat stat = znodes.withWatcher(recordWatcher).findStat(entry.path());
+        mayBeRegistered = true;
+        boolean isOwner = stat != null && stat.getEphemeralOwner() == znodes.getSessionId();
+        if (stat != null && !isOwner && !mayReplace) {
+            return false;
         }
-        storedEntry = null;
+        LeafEndpoint endpoint = entry.endpoint();
+        boolean lacksEndpoint = endpoint != null && znodes.findStat(RegistryPaths.toEndpointPath(endpoint)) == null;
+        byte[] data = RecordCodec.encodeRecord(entry.record());
+        if (isOwner && !lacksEndpoint && Arrays.equals(data, znodes.findData(entry.path()))) {
+            return false;
+        }
         List<Op> operations = new ArrayList<>();
         if (stat != null) {
             // This also replaces the record of a killed predecessor, whose session has yet to expire.
             operations.add(Op.delete(entry.path(), Znodes.ANY_VERSION));
         }
-        operations.add(
-                znodes.prepareCreate(entry.path(), RecordCodec.encodeRecord(entry.record()), CreateMode.EPHEMERAL));
-        LeafEndpoint endpoint = entry.endpoint();
-        if (endpoint != null && znodes.findStat(RegistryPaths.toEndpointPath(endpoint)) == null) {
-            for (LeafEndpoint other : new RecordReader(znodes).listEndpoints()) {
+        operations.add(znodes.prepareCreate(entry.path(), data, CreateMode.EPHEMERAL));
+        if (endpoint != null && lacksEndpoint) {
+            for (LeafEndpoint other : Registrations.listEndpoints(znodes)) {
                 if (other.leafId().equals(endpoint.leafId())) {
                     operations.add(prepareDeletion(other));
                 }
             }
             operations.add(
                     znodes.prepareCreate(RegistryPaths.toEndpointPath(endpoint), new byte[0], CreateMode.PERSISTENT));
+        } else if (endpoint != null) {
+            // 'admin deregister-leaf' or a predecessor may be deleting it.
+            operations.add(Op.check(RegistryPaths.toEndpointPath(endpoint), Znodes.ANY_VERSION));
         }
         znodes.applyOperations(operations);
-        return entry;
+        return true;
     }
 
-    /** Removes a leaf's endpoint, unless a successor has taken over its ID. */
+    /** Removes a leaf's endpoint, unless a successor has taken over its ID. Waits out a failover of the registry. */
     @Override
     public void close() {
         task.close();
         Entry entry = latestEntry;
         LeafEndpoint endpoint = entry == null ? null : entry.endpoint();
-        if (entry == null || endpoint == null || !session.isConnected()) {
+        if (entry == null || endpoint == null || !mayBeRegistered) {
             return;
         }
         try {
             session.runOperation(znodes -> {
-                boolean isOwner = znodes.isOwnedBySession(entry.path());
-                if (isOwner) {
+                znodes.syncWithLeader();
+                if (znodes.findStat(RegistryPaths.toEndpointPath(endpoint)) == null) {
+                    return false;
+                }
+                if (znodes.isOwnedBySession(entry.path())) {
                     znodes.applyOperations(
                             List.of(Op.delete(entry.path(), Znodes.ANY_VERSION), prepareDeletion(endpoint)));
+                } else if (znodes.findStat(entry.path()) == null) {
+                    znodes.applyOperations(Registrations.prepareOfflineDeletion(znodes, endpoint));
                 }
-                return isOwner;
+                return true;
             });
         } catch (TrimfanException e) {
             LoggerFactory.getLogger(NodeRegistration.class)

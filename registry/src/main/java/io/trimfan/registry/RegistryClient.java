@@ -82,7 +82,7 @@ public final class RegistryClient implements AutoCloseable {
 
     /** Blocks until the IDs of the roots with a registry session are read. */
     public List<String> listRootIds() {
-        return session.runOperation(znodes -> znodes.listChildren(RegistryPaths.ROOTS));
+        return listRoots().stream().map(RootRecord::rootId).toList();
     }
 
     /** Blocks until the records of the roots with a registry session are read. */

@@ -159,6 +159,50 @@ class RegistryFaultTest {
     }
 
     @Test
+    void overrideSucceedsOnMemberThatDidNotRestart() {
+        List<String> members = listMembersLeaderFirst();
+        processes.killNode(members.get(0));
+        processes.killNode(members.get(2));
+        assertNoQuorum(members.subList(1, 3));
+
+        Cli.runCommand("admin", "force-quorum", "--data-directory", processes.getDataDirectory(members.get(1)))
+                .assertSuccess();
+
+        members.subList(1, 3).forEach(processes::waitUntilReady);
+    }
+
+    @Test
+    void killedOverrideCommandLeavesGateClosed(@TempDir Path directory) throws InterruptedException {
+        List<String> members = listMembersLeaderFirst();
+        processes.killNode(members.get(0));
+        processes.killNode(members.get(2));
+        assertNoQuorum(members.subList(1, 2));
+        Process command = Cli.startCommand(
+                directory.resolve("output"),
+                "admin",
+                "force-quorum",
+                "--data-directory",
+                processes.getDataDirectory(members.get(1)));
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> cluster.sendGet(members.get(1), "/member").body().contains("\"overridden\":true"));
+
+        command.destroyForcibly().waitFor();
+
+        assertNoQuorum(members.subList(1, 3));
+    }
+
+    @Test
+    void leaderStartsNewEpochWithoutMemberThatSuspectedLoss() {
+        long epoch = readTopology().revision().epoch();
+
+        processes.killNode(listMembersLeaderFirst().getFirst());
+
+        await().atMost(TestCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> readTopology().revision().epoch() > epoch);
+    }
+
+    @Test
     void publisherKilledDuringUploadLeavesNoVersion(@TempDir Path directory) throws InterruptedException {
         cluster.runCommand("catalog", "apply", cluster.writeFile("catalog.json", """
                 {"features":[{"name":"tags","scope":"pair","type":"int64","list":true}]}"""));

@@ -1,5 +1,6 @@
 package io.trimfan.systemtest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -21,9 +22,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs.Ids;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.data.ACL;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three real registry members with tokens and TLS. */
 class RegistrySecurityTest {
@@ -62,6 +74,45 @@ class RegistrySecurityTest {
         }
     }
 
+    /** The columns are the znode, and what the node token and the admin token may do: create a child, write, set the ACL, delete a child. */
+    @ParameterizedTest
+    @CsvSource({
+        "/, '', CWAD",
+        "/zookeeper, '', CWAD",
+        "/zookeeper/quota, '', CWAD",
+        "/trimfan, '', CWAD",
+        "/trimfan/cluster, '', CWAD",
+        "/trimfan/topology, '', CWAD",
+        "/trimfan/deployments, '', CWAD",
+        "/trimfan/models, '', CWAD",
+        "/trimfan/models/click, '', CWAD",
+        "/trimfan/models/click/1, '', CWAD",
+        "/trimfan/models/click/1/verification, '', CWAD",
+        "/trimfan/blobs, '', CWAD",
+        "/trimfan/endpoints, CD, CWAD",
+        "/trimfan/leaves, CD, CWAD",
+        "/trimfan/roots, CD, CWAD",
+        "/trimfan/leaves/registered, '', CWAD"
+    })
+    void tokenMayOnlyWriteWhatItsRoleAllows(String path, String nodeWrites, String adminWrites) throws Exception {
+        ZooKeeper admin = connectZooKeeper(Role.NODE, Role.ADMIN);
+        ZooKeeper node = connectZooKeeper(Role.NODE);
+        ZooKeeper anonymous = connectZooKeeper();
+        try {
+            node.create("/trimfan/leaves/registered", new byte[0], Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+            admin.sync("/");
+            assertThat(listAllowedWrites(node, admin, path)).isEqualTo(nodeWrites);
+            assertThat(listAllowedWrites(admin, admin, path)).isEqualTo(adminWrites);
+            assertThat(node.getData(path, false, null)).isEqualTo(admin.getData(path, false, null));
+            assertThatThrownBy(() -> anonymous.getData(path, false, null)).isInstanceOf(KeeperException.class);
+        } finally {
+            node.delete("/trimfan/leaves/registered", -1);
+            admin.close();
+            node.close();
+            anonymous.close();
+        }
+    }
+
     @Test
     void clientWithoutTlsCannotConnect() {
         try (RegistryClient client = connectClient(Credentials.NONE)) {
@@ -83,6 +134,49 @@ class RegistrySecurityTest {
                     .hasMessageContaining("requires a valid node or admin token");
             assertThat(newClient.fetchArtifact("click", "1").content()).containsExactly(7);
         }
+    }
+
+    private static String listAllowedWrites(ZooKeeper client, ZooKeeper admin, String path) throws Exception {
+        String prefix = path.equals("/") ? "" : path;
+        byte[] data = admin.getData(path, false, null);
+        List<ACL> acl = admin.getACL(path, null);
+        admin.create(prefix + "/deleted", new byte[0], Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
+        String allowed = tryWrite(
+                        "C",
+                        () -> client.create(
+                                prefix + "/created", new byte[0], Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL))
+                + tryWrite("W", () -> client.setData(path, data, -1))
+                + tryWrite("A", () -> client.setACL(path, acl, -1))
+                + tryWrite("D", () -> client.multi(List.of(Op.delete(prefix + "/deleted", -1))));
+        admin.delete(prefix + (allowed.contains("C") ? "/created" : "/deleted"), -1);
+        return allowed;
+    }
+
+    private static String tryWrite(String name, Callable<?> write) throws Exception {
+        try {
+            write.call();
+            return name;
+        } catch (KeeperException.NoAuthException _) {
+            return "";
+        }
+    }
+
+    /** A stock client, which knows nothing of the access policy. */
+    private static ZooKeeper connectZooKeeper(Role... roles) throws IOException {
+        Credentials credentials = loadCredentials();
+        ZKClientConfig config = new ZKClientConfig();
+        config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+        config.setProperty(ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+        config.setProperty(
+                "zookeeper.ssl.trustStore.location",
+                credentials.getTls().caCertificate().toString());
+        config.setProperty("zookeeper.ssl.trustStore.type", "PEM");
+        ZooKeeper client = new ZooKeeper(processes.getClusterFile().registry(), 10_000, _ -> {}, config);
+        for (Role role : roles) {
+            client.addAuthInfo("digest", (role + ":" + credentials.getToken(role)).getBytes(UTF_8));
+        }
+        await().atMost(TestCluster.TIMEOUT).until(() -> client.getState().isConnected());
+        return client;
     }
 
     private static void startMembers() {

@@ -16,14 +16,14 @@ import picocli.CommandLine.Option;
         name = "force-quorum",
         description = {
             "Let a majority of registry members start without the others.",
-            "Run it on the machine of a waiting member. Changes that only the absent members have are lost, and a new epoch starts."
+            "Run it on the machine of a member that is up, and leave it running. Changes that only the absent members have are lost, and a new epoch starts."
         })
 final class ForceQuorumCommand implements Callable<Integer> {
     @Option(
             names = "--data-directory",
             required = true,
             paramLabel = "DIRECTORY",
-            description = "The waiting member's data directory.")
+            description = "That member's data directory.")
     private Path dataDirectory;
 
     @Option(

@@ -186,7 +186,11 @@ public record Deployment(
     }
 
     public Deployment withoutHistory() {
-        return new Deployment(model, revision, stableVersion, canary, previousVersions, List.of(), thresholds);
+        return withHistory(List.of());
+    }
+
+    public Deployment withHistory(List<HistoryEntry> newHistory) {
+        return new Deployment(model, revision, stableVersion, canary, previousVersions, newHistory, thresholds);
     }
 
     public Deployment withEpoch(long epoch) {

@@ -19,6 +19,7 @@ import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -100,6 +101,9 @@ final class BackupFile implements Closeable {
             zip.flush();
             output.getFD().sync();
             Files.move(temporaryFile, file);
+            try (FileChannel channel = FileChannel.open(directory)) {
+                channel.force(true);
+            }
         } finally {
             Files.deleteIfExists(temporaryFile);
         }

@@ -133,7 +133,13 @@ public final class RolloutAdmin {
 
     /** Starts a canary from {@link Canary#selectUsers}, or changes its share or mode. */
     public Deployment startUserCanary(String model, Canary canary, ChangeRequest request) {
+        return startUserCanary(model, _ -> canary, request);
+    }
+
+    /** {@code selector} gets the stored deployment inside the transaction, and may throw to change nothing. */
+    public Deployment startUserCanary(String model, Function<Deployment, Canary> selector, ChangeRequest request) {
         return updateDeployment(model, (transaction, deployment) -> {
+            Canary canary = selector.apply(deployment);
             checkNewVersion(transaction, model, canary.version());
             return deployment.startCanary(canary, request);
         });
@@ -217,6 +223,7 @@ public final class RolloutAdmin {
 
     private <T> T runChange(Function<Transaction, T> change) {
         return session.runTransaction(transaction -> {
+            BackupRestorer.checkNoRestore(transaction);
             T result = change.apply(transaction);
             if (isDryRun) {
                 transaction.discardWrites();

@@ -25,6 +25,21 @@ public record AccessPolicy(Credentials credentials) {
     private static final List<String> REGISTRATION_DIRECTORIES =
             List.of(RegistryPaths.ENDPOINTS, RegistryPaths.LEAVES, RegistryPaths.ROOTS);
 
+    /** Bounds the list of a directory's children. Two names and an address fit several times. */
+    private static final int MAX_REGISTRATION_PATH_LENGTH = 2048;
+
+    /** Whether {@code clientId} is that of a client that has logged in with the admin token. */
+    public static boolean isAdmin(Id clientId) {
+        return clientId.getScheme().equals(SCHEME) && clientId.getId().startsWith(Role.ADMIN + ":");
+    }
+
+    /** Whether {@code path} is a direct child of a directory of registrations, under any chroot. */
+    public static boolean isRegistrationPath(String path) {
+        String parent = path.substring(0, Math.max(0, path.lastIndexOf('/')));
+        return path.length() <= MAX_REGISTRATION_PATH_LENGTH
+                && REGISTRATION_DIRECTORIES.stream().anyMatch(parent::endsWith);
+    }
+
     List<AuthInfo> createAuthInfo() {
         if (!credentials.isEnabled()) {
             return List.of();

@@ -57,12 +57,17 @@ public final class BlobStore {
 
         @Override
         public void close() {
-            if (session.isConnected()) {
+            if (!session.isConnected()) {
+                return;
+            }
+            try {
                 session.runOperation(znodes -> {
                     // These include the marker, which a commit also deletes, so at most one of the two succeeds.
                     List<Op> deletions = prepareDeletion(znodes, blob.id());
                     return isUploading(znodes, blob.id()) && znodes.tryOperations(deletions);
                 });
+            } catch (TrimfanException _) {
+                // Garbage collection deletes the blob instead. An error here would hide a commit that has succeeded.
             }
         }
     }

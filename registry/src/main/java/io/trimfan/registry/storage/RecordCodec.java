@@ -23,7 +23,11 @@ public final class RecordCodec {
     }
 
     static <T> T decodeRecord(byte[] stored, Class<T> type, String path) {
-        return Json.parse(decompressContent(stored, path), type, "registry record " + path);
+        return decodeRecord(stored, type, path, BlobStore.MAX_CONTENT_SIZE);
+    }
+
+    static <T> T decodeRecord(byte[] stored, Class<T> type, String path, int maxSize) {
+        return Json.parse(decompressContent(stored, path, maxSize), type, "registry record " + path);
     }
 
     static byte[] compressContent(byte[] content) {
@@ -38,6 +42,10 @@ public final class RecordCodec {
     }
 
     static byte[] decompressContent(byte[] stored, String path) {
+        return decompressContent(stored, path, BlobStore.MAX_CONTENT_SIZE);
+    }
+
+    private static byte[] decompressContent(byte[] stored, String path, int maxSize) {
         ByteArrayInputStream input = new ByteArrayInputStream(stored);
         int version = input.read();
         if (version != FORMAT_VERSION) {
@@ -49,7 +57,7 @@ public final class RecordCodec {
                     FORMAT_VERSION);
         }
         try (InputStream decompressor = new GZIPInputStream(input)) {
-            return decompressor.readNBytes(BlobStore.MAX_CONTENT_SIZE);
+            return decompressor.readNBytes(maxSize);
         } catch (IOException e) {
             throw new TrimfanException(Code.DATA_LOSS, e, "%s is corrupt: %s", path, e.getMessage());
         }

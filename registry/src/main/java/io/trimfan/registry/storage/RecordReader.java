@@ -14,7 +14,9 @@ import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.deployment.Topology;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Typed reads of the registry's records. {@code find} returns null where {@code get} throws. */
@@ -134,23 +136,20 @@ public sealed class RecordReader permits Transaction {
                 VerificationRecord.class);
     }
 
+    /** Returns one endpoint for each leaf ID. */
     public List<LeafEndpoint> listEndpoints() {
-        return znodes.listChildren(RegistryPaths.ENDPOINTS).stream()
-                .map(RegistryPaths::parseEndpoint)
-                .toList();
+        Map<String, LeafEndpoint> endpointById = new LinkedHashMap<>();
+        Registrations.listEndpoints(znodes).forEach(leaf -> endpointById.putIfAbsent(leaf.leafId(), leaf));
+        return List.copyOf(endpointById.values());
     }
 
     /** Returns the records of those {@code leaves} that have a session. */
     public List<LeafRecord> findLeafRecords(List<LeafEndpoint> leaves) {
-        return znodes.findRecords(
-                leaves.stream()
-                        .map(leaf -> RegistryPaths.toLeafPath(leaf.leafId()))
-                        .toList(),
-                LeafRecord.class);
+        return Registrations.findLeafRecords(znodes, leaves);
     }
 
     public List<RootRecord> listRoots() {
-        return readChildren(RegistryPaths.ROOTS, RootRecord.class);
+        return Registrations.listRoots(znodes);
     }
 
     private Signature readSignature(ModelManifest.Blobs blobs) {

@@ -1,5 +1,6 @@
 package io.trimfan.registry.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.trimfan.core.deployment.Names.checkName;
 
 import com.google.common.base.Splitter;
@@ -8,7 +9,7 @@ import java.util.List;
 
 /** The layout of the znode tree. Methods validate every name that becomes part of a path. */
 public final class RegistryPaths {
-    /** Every {@link Transaction} increments the version of this znode. */
+    /** Every {@link Transaction} increments the version of this znode, whose data is the IDs of the latest ones. */
     public static final String BASE = "/trimfan";
 
     public static final String CLUSTER = BASE + "/cluster";
@@ -17,6 +18,9 @@ public final class RegistryPaths {
     public static final String DEPLOYMENTS = BASE + "/deployments";
     public static final String MODELS = BASE + "/models";
     public static final String BLOBS = BASE + "/blobs";
+
+    /** Exists while a restore is unfinished. */
+    static final String RESTORE = BASE + "/restore";
 
     /** Persistent. The name of each child is a whole {@link LeafEndpoint}, so one read lists every leaf. */
     public static final String ENDPOINTS = BASE + "/endpoints";
@@ -69,6 +73,7 @@ public final class RegistryPaths {
 
     static LeafEndpoint parseEndpoint(String znodeName) {
         List<String> fields = Splitter.on('@').limit(3).splitToList(znodeName);
+        checkArgument(fields.size() == 3, "its name is not LEAF_ID@PARTITION@ADDRESS");
         return new LeafEndpoint(fields.get(0), fields.get(1), fields.get(2));
     }
 }

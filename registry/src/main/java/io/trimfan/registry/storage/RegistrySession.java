@@ -10,6 +10,8 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.TlsFiles;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +32,7 @@ public final class RegistrySession implements AutoCloseable {
     /** Covers a leader election, and one connection attempt to an unresponsive member. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(6);
 
+    private static final Duration DISCONNECTED_CLOSE_TIMEOUT = Duration.ofMillis(100);
     private static final int MAX_RETRY_DELAY_MILLIS = 40;
 
     private final String connectString;
@@ -88,13 +91,22 @@ public final class RegistrySession implements AutoCloseable {
         }
     }
 
-    /** Runs {@code body} atomically on the latest state. It may run several times, and must be idempotent. */
+    /** Runs {@code body} atomically on the latest state. It may run several times, but not after a commit whose response was lost: it would then take its own change for someone else's, or undo a later one. */
     @CanIgnoreReturnValue
     public <T> T runTransaction(Function<Transaction, T> body) {
+        Map<Long, T> resultByAttemptId = new HashMap<>();
         return runOperation(znodes -> {
             Transaction transaction = new Transaction(znodes);
+            if (!resultByAttemptId.isEmpty()) {
+                for (long id : transaction.readCommittedIds().toArray()) {
+                    if (resultByAttemptId.containsKey(id)) {
+                        return resultByAttemptId.get(id);
+                    }
+                }
+            }
             try {
                 T result = body.apply(transaction);
+                resultByAttemptId.put(transaction.getId(), result);
                 if (transaction.tryCommit()) {
                     return result;
                 }
@@ -108,10 +120,13 @@ public final class RegistrySession implements AutoCloseable {
         });
     }
 
+    /** Waits only for a member that is connected. Otherwise ZooKeeper would first wait out a connection attempt. */
     @Override
     public void close() {
         heartbeat.close();
-        curator.close();
+        Duration timeout = isConnected() ? Heartbeat.RESPONSE_TIMEOUT : DISCONNECTED_CLOSE_TIMEOUT;
+        Uninterruptibles.joinUninterruptibly(
+                Thread.ofPlatform().name("registry-close").daemon().start(curator::close), timeout);
     }
 
     private ZooKeeper getZooKeeper() {
@@ -175,6 +190,7 @@ public final class RegistrySession implements AutoCloseable {
 
     private static ZKClientConfig createClientConfig(Credentials credentials) {
         ZKClientConfig config = new ZKClientConfig();
+        config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(Znodes.MAX_RESPONSE_SIZE));
         TlsFiles tls = credentials.getTls();
         if (tls != null) {
             config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");

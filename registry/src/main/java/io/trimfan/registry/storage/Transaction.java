@@ -1,14 +1,29 @@
 package io.trimfan.registry.storage;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.DeploymentVersion1;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.Topology;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.MultiOperationRecord;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.server.RequestRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads, and buffered writes that they do not see. The commit is a compare-and-set on one version for the whole
@@ -17,6 +32,15 @@ import org.apache.zookeeper.data.Stat;
 public final class Transaction extends RecordReader {
     private static final int UNINITIALIZED = -1;
 
+    /** ZooKeeper closes the connection at a request of 1 MiB, with its header and chroot. */
+    private static final int MAX_REQUEST_SIZE = 1_044_000;
+
+    /** For both records of a deployment. */
+    private static final int MAX_DEPLOYMENT_SIZE = 1_020_000;
+
+    private static final int RETAINED_ID_COUNT = 1024;
+
+    private final long id = ThreadLocalRandom.current().nextLong();
     private final List<Op> operations = new ArrayList<>();
     private final int startVersion;
 
@@ -62,9 +86,45 @@ public final class Transaction extends RecordReader {
         putRecord(RegistryPaths.TOPOLOGY, topology);
     }
 
+    /** Drops the oldest changes of a history that is too large for one request, which would block even a rollback. */
     public void putDeployment(Deployment deployment) {
-        putRecord(RegistryPaths.toDeploymentPath(deployment.model()), DeploymentVersion1.of(deployment));
-        putRecord(RegistryPaths.toDeploymentVersion2Path(deployment.model()), deployment);
+        Deployment stored = deployment;
+        while (stored.history().size() > 1 && computeStoredSize(stored) > MAX_DEPLOYMENT_SIZE) {
+            stored = stored.withHistory(
+                    stored.history().subList(1, stored.history().size()));
+        }
+        putRecord(RegistryPaths.toDeploymentPath(stored.model()), DeploymentVersion1.of(stored));
+        putRecord(RegistryPaths.toDeploymentVersion2Path(stored.model()), stored);
+    }
+
+    /** Only for a deployment that no node has seen, since a model's revision must never decrease. */
+    public void deleteDeployment(String model) {
+        Stream.of(RegistryPaths.toDeploymentVersion2Path(model), RegistryPaths.toDeploymentPath(model))
+                .filter(path -> znodes.findStat(path) != null)
+                .forEach(path -> operations.add(Op.delete(path, Znodes.ANY_VERSION)));
+    }
+
+    /** Returns the models that have a deployment record, which remains after undeployment. */
+    public List<String> listDeployedModels() {
+        return znodes.listChildren(RegistryPaths.DEPLOYMENTS);
+    }
+
+    /** Returns ZooKeeper's number for the leader that last wrote the cluster record, or 0 without that record. */
+    public long getClusterLeaderEpoch() {
+        Stat stat = znodes.findStat(RegistryPaths.CLUSTER);
+        return stat == null ? 0 : stat.getMzxid() >>> Integer.SIZE;
+    }
+
+    public @Nullable RestoreRecord findRestore() {
+        return znodes.findRecord(RegistryPaths.RESTORE, RestoreRecord.class);
+    }
+
+    public void putRestore(RestoreRecord restore) {
+        putRecord(RegistryPaths.RESTORE, restore);
+    }
+
+    public void deleteRestore() {
+        operations.add(Op.delete(RegistryPaths.RESTORE, Znodes.ANY_VERSION));
     }
 
     public void putManifest(ModelManifest manifest) {
@@ -80,8 +140,9 @@ public final class Transaction extends RecordReader {
         putRecord(RegistryPaths.toVerificationPath(verification.model(), verification.version()), verification);
     }
 
+    /** The transaction runs again if {@code leaf} is online at the commit. */
     public void deleteEndpoint(LeafEndpoint leaf) {
-        operations.add(Op.delete(RegistryPaths.toEndpointPath(leaf), Znodes.ANY_VERSION));
+        operations.addAll(Registrations.prepareOfflineDeletion(znodes, leaf));
     }
 
     /** Deletes a blob whose last reference this transaction removes. */
@@ -113,9 +174,42 @@ public final class Transaction extends RecordReader {
             initializeCluster(znodes);
             return false;
         }
-        operations.addFirst(Op.setData(RegistryPaths.BASE, new byte[0], startVersion));
+        ByteArrayDataOutput ids = ByteStreams.newDataOutput();
+        LongStream.concat(LongStream.of(id), readCommittedIds())
+                .limit(RETAINED_ID_COUNT)
+                .forEach(ids::writeLong);
+        operations.addFirst(Op.setData(RegistryPaths.BASE, ids.toByteArray(), startVersion));
+        checkRequestSize();
         znodes.applyOperations(operations);
         return true;
+    }
+
+    long getId() {
+        return id;
+    }
+
+    /** Returns the IDs of the latest commits, latest first. A command of an earlier release clears them. */
+    LongStream readCommittedIds() {
+        LongBuffer ids = ByteBuffer.wrap(requireNonNullElse(znodes.findData(RegistryPaths.BASE), new byte[0]))
+                .asLongBuffer();
+        return IntStream.range(0, ids.limit()).mapToLong(ids::get);
+    }
+
+    private void checkRequestSize() {
+        int size =
+                RequestRecord.fromRecord(new MultiOperationRecord(operations)).limit();
+        if (size > MAX_REQUEST_SIZE) {
+            throw new TrimfanException(
+                    Code.TOO_LARGE,
+                    "the change has %d bytes, and the registry accepts %d at once; change fewer models or leaves per command",
+                    size,
+                    MAX_REQUEST_SIZE);
+        }
+    }
+
+    private static int computeStoredSize(Deployment deployment) {
+        return RecordCodec.encodeRecord(DeploymentVersion1.of(deployment)).length
+                + RecordCodec.encodeRecord(deployment).length;
     }
 
     private void putRecord(String path, Object record) {

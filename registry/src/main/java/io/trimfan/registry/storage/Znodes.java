@@ -1,8 +1,10 @@
 package io.trimfan.registry.storage;
 
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -20,6 +22,9 @@ public final class Znodes {
     public static final int ANY_VERSION = -1;
 
     private static final int READ_BATCH_SIZE = 100;
+
+    /** Holds a batch of znodes of the largest size, 1 MiB, so that oversized registrations block no read. */
+    static final int MAX_RESPONSE_SIZE = (READ_BATCH_SIZE + 1) << 20;
 
     private interface Call<T extends @Nullable Object> {
         T run() throws KeeperException, InterruptedException;
@@ -66,7 +71,7 @@ public final class Znodes {
         return stored == null ? null : RecordCodec.decodeRecord(stored, type, path);
     }
 
-    byte @Nullable [] findData(String path) {
+    public byte @Nullable [] findData(String path) {
         return Znodes.<byte @Nullable []>runCall(() -> {
             try {
                 return zooKeeper.getData(path, watcher, null);
@@ -79,21 +84,32 @@ public final class Znodes {
 
     /** Reads small records in few round trips, omitting those that do not exist. */
     <T> List<T> findRecords(List<String> paths, Class<T> type) {
-        List<T> records = new ArrayList<>();
+        return findBatchedData(paths, Set.of(KeeperException.Code.NONODE)).entrySet().stream()
+                .map(entry -> RecordCodec.decodeRecord(entry.getValue(), type, entry.getKey()))
+                .toList();
+    }
+
+    /** Omits the znodes that do not exist, and those whose ACL denies the read. */
+    Map<String, byte[]> findReadableData(List<String> paths) {
+        return findBatchedData(paths, Set.of(KeeperException.Code.NONODE, KeeperException.Code.NOAUTH));
+    }
+
+    private Map<String, byte[]> findBatchedData(List<String> paths, Set<KeeperException.Code> ignoredErrors) {
+        Map<String, byte[]> dataByPath = new LinkedHashMap<>();
         for (List<String> batch : Lists.partition(paths, READ_BATCH_SIZE)) {
             List<OpResult> results = runCall(
                     () -> zooKeeper.multi(batch.stream().map(Op::getData).toList()));
             for (int index = 0; index < batch.size(); index++) {
                 if (results.get(index) instanceof OpResult.GetDataResult result) {
-                    records.add(RecordCodec.decodeRecord(result.getData(), type, batch.get(index)));
+                    dataByPath.put(batch.get(index), result.getData());
                 } else if (results.get(index) instanceof OpResult.ErrorResult error
-                        && error.getErr() != KeeperException.Code.NONODE.intValue()) {
+                        && !ignoredErrors.contains(KeeperException.Code.get(error.getErr()))) {
                     throw new ZnodeException(
                             KeeperException.create(KeeperException.Code.get(error.getErr()), batch.get(index)));
                 }
             }
         }
-        return records;
+        return dataByPath;
     }
 
     /** Returns the sorted names of the children of {@code path}: none if it does not exist. */

@@ -1,0 +1,113 @@
+package io.trimfan.registry.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.net.HostAndPort;
+import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.core.deployment.RootRecord;
+import java.net.URI;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.Op;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The znodes that nodes write. Any holder of the node token can, so a malformed one is logged and skipped. */
+public final class Registrations {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Registrations.class);
+    private static final int MAX_RECORD_SIZE = 1 << 20;
+    private static final Set<String> LOGGED_PATHS = Collections.newSetFromMap(
+            CacheBuilder.newBuilder().maximumSize(1000).<String, Boolean>build().asMap());
+
+    private Registrations() {}
+
+    /** The result may have several endpoints with one leaf ID. */
+    public static List<LeafEndpoint> listEndpoints(Znodes znodes) {
+        return parseValid(listChildPaths(znodes, RegistryPaths.ENDPOINTS), path -> {
+            LeafEndpoint endpoint = RegistryPaths.parseEndpoint(path.substring(path.lastIndexOf('/') + 1));
+            checkRegistration(path, RegistryPaths.toEndpointPath(endpoint), endpoint.address());
+            return endpoint;
+        });
+    }
+
+    static List<LeafRecord> findLeafRecords(Znodes znodes, List<LeafEndpoint> leaves) {
+        Map<String, byte[]> dataByPath = znodes.findReadableData(leaves.stream()
+                .map(leaf -> RegistryPaths.toLeafPath(leaf.leafId()))
+                .toList());
+        return parseValid(
+                dataByPath.entrySet(),
+                entry -> {
+                    LeafRecord leaf = RecordCodec.decodeRecord(
+                            entry.getValue(), LeafRecord.class, entry.getKey(), MAX_RECORD_SIZE);
+                    checkRegistration(entry.getKey(), RegistryPaths.toLeafPath(leaf.leafId()), leaf.address());
+                    return leaf;
+                },
+                Map.Entry::getKey);
+    }
+
+    static List<RootRecord> listRoots(Znodes znodes) {
+        Map<String, byte[]> dataByPath = znodes.findReadableData(listChildPaths(znodes, RegistryPaths.ROOTS));
+        return parseValid(
+                dataByPath.entrySet(),
+                entry -> {
+                    RootRecord root = RecordCodec.decodeRecord(
+                            entry.getValue(), RootRecord.class, entry.getKey(), MAX_RECORD_SIZE);
+                    checkRegistration(entry.getKey(), RegistryPaths.toRootPath(root.rootId()), root.address());
+                    return root;
+                },
+                Map.Entry::getKey);
+    }
+
+    /** Returns operations that delete {@code leaf}, and fail if a leaf with its ID has come online. */
+    public static List<Op> prepareOfflineDeletion(Znodes znodes, LeafEndpoint leaf) {
+        String recordPath = RegistryPaths.toLeafPath(leaf.leafId());
+        // ZooKeeper has no other operation that asserts a znode's absence.
+        return List.of(
+                znodes.prepareCreate(recordPath, new byte[0], CreateMode.PERSISTENT),
+                Op.delete(recordPath, Znodes.ANY_VERSION),
+                Op.delete(RegistryPaths.toEndpointPath(leaf), Znodes.ANY_VERSION));
+    }
+
+    private static List<String> listChildPaths(Znodes znodes, String directory) {
+        return znodes.listChildren(directory).stream()
+                .map(name -> directory + "/" + name)
+                .toList();
+    }
+
+    private static void checkRegistration(String path, String expectedPath, String address) {
+        checkArgument(path.equals(expectedPath), "its content belongs at %s", expectedPath);
+        HostAndPort parsed = HostAndPort.fromString(URI.create("//" + address).getAuthority());
+        checkArgument(
+                parsed.toString().equals(address) && !parsed.getHost().isEmpty() && parsed.getPortOrDefault(0) > 0,
+                "address '%s' is not HOST:PORT",
+                address);
+    }
+
+    private static <T> List<T> parseValid(List<String> paths, Function<String, T> parser) {
+        return parseValid(paths, parser, path -> path);
+    }
+
+    private static <S, T> List<T> parseValid(Collection<S> znodes, Function<S, T> parser, Function<S, String> toPath) {
+        return znodes.stream()
+                .flatMap(znode -> {
+                    try {
+                        return Stream.of(parser.apply(znode));
+                    } catch (RuntimeException e) {
+                        if (LOGGED_PATHS.add(toPath.apply(znode))) {
+                            LOGGER.warn(
+                                    "Ignoring the malformed registration {}: {}", toPath.apply(znode), e.getMessage());
+                        }
+                        return Stream.<T>empty();
+                    }
+                })
+                .toList();
+    }
+}
