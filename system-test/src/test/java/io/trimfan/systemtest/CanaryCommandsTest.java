@@ -5,7 +5,15 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.core.deployment.Canary;
+import io.trimfan.core.deployment.ChangeRequest;
+import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.node.Role;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.RolloutAdmin;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -173,6 +181,50 @@ class CanaryCommandsTest {
     }
 
     @Test
+    void runStopsWhenShareIsLowered() {
+        CompletableFuture<Cli.Result> run = startRollout("identical");
+        await().atMost(TestCluster.TIMEOUT).until(() -> readLastChange().contains("(10% users)"));
+
+        startCanary("identical", "--user-percent=5");
+
+        sendRequestsUntilDone(run).assertFailure("changed meanwhile", "canary by");
+        assertThat(readLastChange()).contains("(5% users)");
+    }
+
+    @Test
+    void resumingRunDoesNotUndoRollbackDuringItsChecks() throws IOException {
+        cluster.runCommand("catalog", "apply", cluster.writeFile("inline.json", """
+                {"features":[{"name":"position","scope":"pair","type":"float32"}]}"""));
+        publishVersion("inline", """
+                {"feature":"position","weight":1}""");
+        startCanary("inline", "--user-percent=30");
+        // The checks ask every root which inline features it receives, and wait for this one.
+        try (ServerSocket silentRoot = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                RegistryClient client = cluster.connectRegistry()) {
+            silentRoot.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+            client.registerRoot(new RootRecord("silent", "127.0.0.1:" + silentRoot.getLocalPort()));
+            await().atMost(TestCluster.TIMEOUT).until(() -> client.listRootIds().contains("silent"));
+            CompletableFuture<Cli.Result> run = startRollout("inline");
+            try (Socket _ = silentRoot.accept()) {
+                new RolloutAdmin(client).rollBack("click", null, ChangeRequest.of("on-call", "incident"));
+            }
+
+            sendRequestsUntilDone(run).assertFailure("meanwhile");
+            assertThat(readLastChange()).contains("rollback", "on-call");
+        }
+    }
+
+    @Test
+    void promotionIsRefusedWhileRootDoesNotAnswer() {
+        startCanary("identical", "--user-percent=50");
+        try (RegistryClient client = cluster.connectRegistry()) {
+            client.registerRoot(new RootRecord("unreachable", "127.0.0.1:1"));
+            await().atMost(TestCluster.TIMEOUT).until(() -> client.listRootIds().contains("unreachable"));
+            cluster.tryCommand("rollout", "promote", "click").assertFailure("root unreachable", "--force");
+        }
+    }
+
+    @Test
     void invalidThresholdsAndStepsAreRefused() {
         cluster.tryCommand("rollout", "thresholds", "click", "--set=max_latency=2")
                 .assertFailure("does not exist", "max_latency_ratio");
@@ -191,9 +243,21 @@ class CanaryCommandsTest {
                 .assertFailure("mutually exclusive");
     }
 
+    private static String readLastChange() {
+        return cluster.runCommand("rollout", "history", "click")
+                .stdout()
+                .lines()
+                .toList()
+                .getLast();
+    }
+
     private static Cli.Result runRollout(String version) {
+        return sendRequestsUntilDone(startRollout(version));
+    }
+
+    private static CompletableFuture<Cli.Result> startRollout(String version) {
         // On 2 cores the common pool has one thread, which the HTTP client needs to complete a request.
-        CompletableFuture<Cli.Result> result = CompletableFuture.supplyAsync(
+        return CompletableFuture.supplyAsync(
                 () -> cluster.tryCommand(
                         "rollout",
                         "run",
@@ -205,6 +269,9 @@ class CanaryCommandsTest {
                         "--step-timeout=60s",
                         "--force"),
                 Thread.ofPlatform()::start);
+    }
+
+    private static Cli.Result sendRequestsUntilDone(CompletableFuture<Cli.Result> result) {
         for (int round = 0; !result.isDone(); round++) {
             sendRequests(round);
         }

@@ -3,6 +3,7 @@ package io.trimfan.cli.rollout;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -11,19 +12,24 @@ import io.trimfan.core.canary.Verdict;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.HistoryEntry;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.Convergence;
 import io.trimfan.registry.admin.RolloutAdmin;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Takes a running canary by user through its steps. The deployment record is its only state, so another process can resume it. */
 final class AutomaticRollout {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+    private record StepResult(CanaryAnalysis analysis, StepPolicy.Decision decision) {}
 
     private final RegistryClient client;
     private final RolloutAdmin admin;
@@ -32,6 +38,7 @@ final class AutomaticRollout {
     private final Canary canary;
     private final Supplier<ChangeRequest> requests;
     private final PrintWriter progress;
+    private Deployment lastSeen;
 
     AutomaticRollout(
             RegistryClient client,
@@ -45,10 +52,35 @@ final class AutomaticRollout {
         this.progress = progress;
         admin = new RolloutAdmin(client);
         model = deployment.model();
+        lastSeen = deployment;
         canary = requireNonNull(deployment.canary());
     }
 
-    /** Returns the deployment after its promotion or rollback. Throws if a step times out, or someone else ends the canary. */
+    /** Throws if the history of {@code current} has a change after {@code previous} that did not just keep or raise a canary's share of users. */
+    static void checkNotOverruled(Deployment previous, Deployment current) {
+        // A command of release 0.1 drops the modes from the history, so entries are identified by their times.
+        HistoryEntry last = previous.history().getLast();
+        Instant lastTime = last.time();
+        int lastIndex = Lists.transform(current.history(), HistoryEntry::time).lastIndexOf(lastTime);
+        for (HistoryEntry entry :
+                current.history().subList(lastIndex + 1, current.history().size())) {
+            boolean isRaise = entry.canaryMode() == Canary.Mode.USERS
+                    && last.canaryMode() == Canary.Mode.USERS
+                    && entry.canaryPercent() >= last.canaryPercent();
+            if (!isRaise) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "stopped, because the deployment was changed meanwhile (%s by %s at %s); see 'rollout history %s'",
+                        entry.action(),
+                        entry.user(),
+                        entry.time(),
+                        current.model());
+            }
+            last = entry;
+        }
+    }
+
+    /** Returns the deployment after its promotion or rollback. Throws if a step times out, or someone else ends the canary or lowers its share. */
     Deployment runSteps(List<Double> steps, StepPolicy policy, Duration convergenceTimeout) {
         Convergence convergence = admin.waitForConvergence(model, convergenceTimeout);
         if (!convergence.getPendingLeaves().isEmpty()) {
@@ -58,20 +90,33 @@ final class AutomaticRollout {
                         Stream.of(canary.percent()), steps.stream().filter(percent -> percent > canary.percent()))
                 .toList();
         for (double percent : remainingSteps) {
-            Deployment raised = admin.updateCanary(model, canary, deployment -> raiseShare(deployment, percent));
+            Deployment raised = updateCanary(deployment -> raiseShare(deployment, percent));
             progress.printf(
                     "Version %s serves %s%% of users.%n",
                     canary.version(), requireNonNull(raised.canary()).percent());
-            CanaryAnalysis result = waitForVerdict(policy, percent == remainingSteps.getLast());
+            StepResult step = waitForVerdict(policy, percent == remainingSteps.getLast());
+            CanaryAnalysis result = step.analysis();
             result.warnings().forEach(warning -> progress.println("Warning: " + warning));
             progress.printf(
                     "Verdict after %d requests: %s%n",
                     result.analysis().canary().requestCount(), result.analysis().verdict());
-            if (result.analysis().verdict() == Verdict.FAIL) {
-                return rollBack(result.describeReasons());
+            if (step.decision() == StepPolicy.Decision.ROLL_BACK) {
+                return rollBack(
+                        result.analysis().verdict() == Verdict.FAIL
+                                ? result.describeReasons()
+                                : "it has scored no candidate of its %d requests"
+                                        .formatted(result.analysis().canary().requestCount()));
             }
         }
-        return admin.updateCanary(model, canary, deployment -> deployment.promoteCanary(requests.get()));
+        return updateCanary(deployment -> deployment.promoteCanary(requests.get()));
+    }
+
+    private Deployment updateCanary(UnaryOperator<Deployment> transition) {
+        lastSeen = admin.updateCanary(model, canary, deployment -> {
+            checkNotOverruled(lastSeen, deployment);
+            return transition.apply(deployment);
+        });
+        return lastSeen;
     }
 
     /** Keeps a larger share that someone has set meanwhile. */
@@ -81,13 +126,15 @@ final class AutomaticRollout {
                 : deployment.startCanary(Canary.selectUsers(canary.version(), percent, canary.mode()), requests.get());
     }
 
-    private CanaryAnalysis waitForVerdict(StepPolicy policy, boolean isLastStep) {
+    private StepResult waitForVerdict(StepPolicy policy, boolean isLastStep) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         CanaryAnalysis initial = fetchAnalysis();
         for (CanaryAnalysis current = initial; ; current = fetchAnalysis()) {
-            switch (policy.decideStep(initial.analysis(), current.analysis(), stopwatch.elapsed(), isLastStep)) {
+            StepPolicy.Decision decision =
+                    policy.decideStep(initial.analysis(), current.analysis(), stopwatch.elapsed(), isLastStep);
+            switch (decision) {
                 case ADVANCE, ROLL_BACK -> {
-                    return current;
+                    return new StepResult(current, decision);
                 }
                 case WAIT -> Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
                 case STOP ->
@@ -103,15 +150,14 @@ final class AutomaticRollout {
     }
 
     private CanaryAnalysis fetchAnalysis() {
+        checkNotOverruled(lastSeen, admin.getDeployment(model));
         CanaryAnalysis result = CanaryAnalysis.fetchAnalysis(client, credentials, model);
         RolloutAdmin.checkSameCanary(model, canary, result.trial());
         return result;
     }
 
     private Deployment rollBack(String reason) {
-        return admin.updateCanary(
-                model,
-                canary,
+        return updateCanary(
                 deployment -> deployment.rollBack(null, requests.get().withReason(reason)));
     }
 }

@@ -1,5 +1,7 @@
 package io.trimfan.cli.rollout;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.TrimfanException;
@@ -14,12 +16,13 @@ import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.Convergence;
 import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
+import java.net.URLEncoder;
 import java.util.List;
 
 /**
  * The verdict on a model's canary, over all roots.
  *
- * @param warnings the roots that did not answer
+ * @param warnings the roots that did not answer, or that none is registered
  */
 record CanaryAnalysis(
         String model,
@@ -39,7 +42,7 @@ record CanaryAnalysis(
         RootResponses<CanaryReport.Document> roots = RootResponses.fetchDocuments(
                 new TopologyAdmin(client).listRoots(),
                 credentials,
-                "/v1/canaries?model=" + model,
+                "/v1/canaries?exact_scores=true&model=" + URLEncoder.encode(model, UTF_8),
                 CanaryReport.Document.class);
         List<CanaryReport> reports = roots.documents().stream()
                 .flatMap(document -> document.reports().stream())
@@ -50,7 +53,10 @@ record CanaryAnalysis(
         } else if (convergence.isCanaryUnserved()) {
             analysis = analysis.addObjection(Convergence.UNSERVED_CANARY_MESSAGE);
         }
-        return new CanaryAnalysis(model, deployment.stableVersion(), canary, analysis, roots.errors());
+        List<String> warnings = roots.documents().isEmpty() && roots.errors().isEmpty()
+                ? List.of("no root is registered")
+                : roots.errors();
+        return new CanaryAnalysis(model, deployment.stableVersion(), canary, analysis, warnings);
     }
 
     String describeReasons() {

@@ -40,7 +40,7 @@ final class PromoteCommand implements Runnable {
     public void run() {
         try (RegistryClient client = cluster.connectRegistry()) {
             RolloutAdmin admin = new RolloutAdmin(client);
-            DeploymentChange change = force || admin.getDeployment(model).canary() == null
+            DeploymentChange change = force
                     ? DeploymentChange.of(admin.promoteCanary(model, reason.createRequest()))
                     : promoteUnlessFailed(client, admin);
             wait.reportChange(client, change, output);
@@ -48,6 +48,11 @@ final class PromoteCommand implements Runnable {
     }
 
     private DeploymentChange promoteUnlessFailed(RegistryClient client, RolloutAdmin admin) {
+        Deployment current = admin.getDeployment(model);
+        if (current.canary() == null) {
+            // This repeats a promotion or throws. It saves nothing, or it could promote a canary that starts meanwhile.
+            return DeploymentChange.of(current.promoteCanary(reason.createRequest()));
+        }
         CanaryAnalysis result =
                 CanaryAnalysis.fetchAnalysis(client, cluster.readClusterFile().loadCredentials(), model);
         Verdict verdict = result.analysis().verdict();
@@ -64,6 +69,13 @@ final class PromoteCommand implements Runnable {
                     "version '%s' has scored no candidate of its requests so far; see 'rollout analyze %s'. Roll back, wait for more traffic, or pass --force",
                     result.trial().version(),
                     model);
+        }
+        if (verdict != Verdict.PASS && !result.warnings().isEmpty()) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "version '%s' may have failed, because %s. Try again when every root answers, or pass --force",
+                    result.trial().version(),
+                    String.join("; ", result.warnings()));
         }
         Deployment promoted = admin.updateCanary(
                 model, result.trial(), deployment -> deployment.promoteCanary(reason.createRequest()));

@@ -1,7 +1,6 @@
 package io.trimfan.cli.rollout;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import io.trimfan.cli.option.ClusterOption;
@@ -20,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -91,7 +89,7 @@ final class RunCommand implements Runnable {
                 wait.reportChange(client, DeploymentChange.of(current), output);
                 return;
             }
-            DeploymentChange start = startOrResume(client, current.canary());
+            DeploymentChange start = startOrResume(client, current);
             if (!start.saved()) {
                 wait.reportChange(client, start, output);
                 return;
@@ -119,18 +117,23 @@ final class RunCommand implements Runnable {
     }
 
     /** A canary of the version keeps its share of users, so that none of them returns to the stable version. */
-    private DeploymentChange startOrResume(RegistryClient client, @Nullable Canary running) {
-        boolean resumes = running != null
-                && running.mode() == Canary.Mode.USERS
-                && running.version().equals(version);
-        Canary canary = Canary.selectUsers(
-                version,
-                resumes ? Math.max(requireNonNull(running).percent(), steps.getFirst()) : steps.getFirst(),
-                Canary.Mode.USERS);
+    private DeploymentChange startOrResume(RegistryClient client, Deployment initial) {
         return preflight.applyChange(
                 cluster.readClusterFile(),
                 client,
                 new ModelVersion(model, version),
-                admin -> admin.startUserCanary(model, canary, reason.createRequest()));
+                admin -> admin.startUserCanary(
+                        model, stored -> selectFirstShare(initial, stored), reason.createRequest()));
+    }
+
+    private Canary selectFirstShare(Deployment initial, Deployment stored) {
+        AutomaticRollout.checkNotOverruled(initial, stored);
+        Canary running = stored.canary();
+        double percent = running != null
+                        && running.mode() == Canary.Mode.USERS
+                        && running.version().equals(version)
+                ? Math.max(running.percent(), steps.getFirst())
+                : steps.getFirst();
+        return Canary.selectUsers(version, percent, Canary.Mode.USERS);
     }
 }
