@@ -12,7 +12,5 @@ only until the next change.
 
 **Tests.** `RegistrySessionTest.promotionWithLostResponseSucceeds`, `changeWithLostResponseDoesNotUndoLaterRollback` and
 `undeploymentWithLostResponseReportsItsPartitions`.
-The tester's script compares two constant scores in one bin, which passed only through
-[K47](k47-score-distance-within-bin.md), so a copy sets `max_score_distance=1` first.
 
 **Cost.** One read and up to 8 kB per commit. A command of an earlier release clears the IDs, and a retry just then behaves as before.

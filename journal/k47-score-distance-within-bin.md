@@ -14,6 +14,9 @@
 **Fix.** Each bucket keeps a reservoir of 64 scores per version (`ExactScores`), and `ScoreDistribution` combines it with the histogram. Roots
 send it only on request, because the previous release's commands refuse unknown keys. If no root has sent one, the second option applies.
 
+The first version compared exact scores exactly. Another tester's script then had its canary rolled back: two constant scores that differed by one
+part in a million had a distance of 1. A model that is exported again can differ that much by rounding, so such scores now count as equal.
+
 **Tests.** `AnalysisTest.scoreDistanceIsMeasuredWithinOneBin`, `shiftWithinOneBinIsFoundAmongWidelySpreadScores` and
 `reportWithoutExactScoresPassesOnlyIfNoBinCanHideDistance`.
 

@@ -87,10 +87,11 @@ final class Checks {
     private Check checkScoreDistance() {
         ScoreDistribution stable = new ScoreDistribution(total.stable());
         ScoreDistribution canary = new ScoreDistribution(total.canary());
-        float score = stable.findLargestGap(canary);
-        ToDoubleFunction<Samples> distance =
-                samples -> Math.abs(new ScoreDistribution(samples.canary()).computeShareAbove(score)
-                        - new ScoreDistribution(samples.stable()).computeShareAbove(score));
+        ScoreDistribution.Gap upward = stable.findLargestGap(canary);
+        ScoreDistribution.Gap downward = canary.findLargestGap(stable);
+        ToDoubleFunction<Samples> distance = samples -> upward.size() >= downward.size()
+                ? computeGap(samples.stable(), samples.canary(), upward.score())
+                : computeGap(samples.canary(), samples.stable(), downward.score());
         double limit = Threshold.MAX_SCORE_DISTANCE.getValue(thresholds);
         Verdict verdict = jackknife.testExcess(samples -> distance.applyAsDouble(samples) - limit);
         if (verdict == Verdict.PASS && stable.computeUnresolvedShare(canary) > limit) {
@@ -103,6 +104,10 @@ final class Checks {
                 distance.applyAsDouble(total),
                 limit,
                 Threshold.MAX_SCORE_DISTANCE);
+    }
+
+    private static double computeGap(Sample lower, Sample higher, float score) {
+        return new ScoreDistribution(lower).computeGap(new ScoreDistribution(higher), score);
     }
 
     private Check checkPairs(String name, Sum sum, Threshold minMean) {

@@ -1,7 +1,9 @@
 package io.trimfan.core.canary;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
@@ -10,6 +12,12 @@ import java.util.function.IntPredicate;
  * exact scores has all of its share at its middle.
  */
 final class ScoreDistribution {
+    /** Scores this close differ only by rounding, as when one model is exported twice. That is 16 to 32 units in the last place. */
+    private static final float RELATIVE_TOLERANCE = 0x1p-19f;
+
+    /** The share of one version's scores up to {@code score} exceeds the other's by {@code size}. */
+    record Gap(float score, double size) {}
+
     private final Histogram histogram;
     private final ExactScores exactScores;
 
@@ -18,8 +26,12 @@ final class ScoreDistribution {
         exactScores = sample.exactScores();
     }
 
-    /** Returns NaN without scores. */
-    double computeShareAbove(float score) {
+    /** Returns by how much the share of scores up to {@code score} exceeds that of {@code other}, or NaN without scores. */
+    double computeGap(ScoreDistribution other, float score) {
+        return other.computeShareAbove(addTolerance(score)) - computeShareAbove(score);
+    }
+
+    private double computeShareAbove(float score) {
         int scoreBin = Histogram.toBin(score);
         double shareInBin = computeShareByScore(bin -> bin == scoreBin).entrySet().stream()
                 .filter(entry -> entry.getKey() > score)
@@ -28,21 +40,16 @@ final class ScoreDistribution {
         return histogram.computeShareAbove(score) + shareInBin;
     }
 
-    /** Returns the score at which the cumulative distributions differ most. That difference is the Kolmogorov-Smirnov distance. */
-    float findLargestGap(ScoreDistribution other) {
-        Map<Float, Double> differences = new TreeMap<>(computeShareByScore(_ -> true));
-        other.computeShareByScore(_ -> true).forEach((score, share) -> differences.merge(score, -share, Double::sum));
-        double gap = 0;
-        double maxGap = 0;
-        float maxScore = 0;
-        for (Map.Entry<Float, Double> entry : differences.entrySet()) {
-            gap += entry.getValue();
-            if (Math.abs(gap) > maxGap) {
-                maxGap = Math.abs(gap);
-                maxScore = entry.getKey();
-            }
-        }
-        return maxScore;
+    /** The larger gap of the two directions is the Kolmogorov-Smirnov distance. */
+    Gap findLargestGap(ScoreDistribution other) {
+        NavigableMap<Float, Double> otherShares = other.computeCumulativeShares();
+        return computeCumulativeShares().entrySet().stream()
+                .map(entry -> {
+                    Map.Entry<Float, Double> otherEntry = otherShares.floorEntry(addTolerance(entry.getKey()));
+                    return new Gap(entry.getKey(), entry.getValue() - (otherEntry == null ? 0 : otherEntry.getValue()));
+                })
+                .max(Comparator.comparingDouble(Gap::size))
+                .orElse(new Gap(0, 0));
     }
 
     /** Returns the largest share that both versions have in one bin, if either lacks exact scores. It bounds what a bin can hide. */
@@ -57,6 +64,20 @@ final class ScoreDistribution {
                         (double) otherCountByBin.getOrDefault(entry.getKey(), 0L) / other.histogram.getCount()))
                 .max()
                 .orElse(0);
+    }
+
+    private static float addTolerance(float score) {
+        return score * (1 + Math.signum(score) * RELATIVE_TOLERANCE);
+    }
+
+    private NavigableMap<Float, Double> computeCumulativeShares() {
+        NavigableMap<Float, Double> shares = new TreeMap<>(computeShareByScore(_ -> true));
+        double total = 0;
+        for (Map.Entry<Float, Double> entry : shares.entrySet()) {
+            total += entry.getValue();
+            entry.setValue(total);
+        }
+        return shares;
     }
 
     private Map<Float, Double> computeShareByScore(IntPredicate binFilter) {

@@ -61,7 +61,11 @@ class AnalysisTest {
         "-1000, 0.1, 0.05, FAIL",
         "1e-12, 1e-12, 1e-12, FAIL",
         "1e12, 1e12, 1e12, FAIL",
+        "0.51, 0.005, -0.01, FAIL",
         "0.5, 0, 0, PASS",
+        "0.5, 0, -3e-7, PASS",
+        "-7, 0, 5e-6, PASS",
+        "7, 0, 1e-4, FAIL",
         "0.5, 0, 0.001, FAIL"
     })
     void scoreDistanceIsMeasuredWithinOneBin(double minScore, double range, double shift, Verdict expected) {
