@@ -132,10 +132,24 @@ final class NodeProcess {
     /** Returns the node's latest process, which may have exited. */
     Optional<ProcessIdentity> readIdentity() {
         try {
-            return Optional.of(YamlFiles.read(pidFile, ProcessIdentity.class));
+            ProcessIdentity identity = YamlFiles.read(pidFile, ProcessIdentity.class);
+            return belongsToOtherCluster(identity) ? ProcessIdentity.findByLogFile(logFile) : Optional.of(identity);
         } catch (TrimfanException | UncheckedIOException _) {
             // The PID file is missing or damaged. The node may still run, and must not be left behind or started twice.
             return ProcessIdentity.findByLogFile(logFile);
+        }
+    }
+
+    /** A copy of a running cluster's directory has the original's PID files. */
+    private boolean belongsToOtherCluster(ProcessIdentity identity) {
+        try {
+            Path output = Files.readSymbolicLink(Path.of("/proc", Long.toString(identity.pid()), "fd", "1"));
+            ClusterDirectory owner =
+                    new ClusterDirectory(output.resolve("../..").normalize());
+            return owner.getLogFile(node.id()).equals(output)
+                    && !Files.isSameFile(owner.getPidFile(node.id()), pidFile);
+        } catch (IOException _) {
+            return false;
         }
     }
 

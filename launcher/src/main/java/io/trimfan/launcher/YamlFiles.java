@@ -16,6 +16,7 @@ import io.trimfan.core.JsonErrors;
 import io.trimfan.core.TrimfanException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -76,6 +77,9 @@ public final class YamlFiles {
             Files.write(
                     temporaryFile, MAPPER.writeValueAsBytes(Json.MAPPER.valueToTree(value)), StandardOpenOption.SYNC);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            try (FileChannel directory = FileChannel.open(temporaryFile.getParent())) {
+                directory.force(true);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,5 +111,19 @@ class NodeProcessTest {
         new NodeProcess(leaf, cluster).kill();
 
         assertThat(ProcessIdentity.findByLogFile(cluster.getLogFile("p0-1"))).isEmpty();
+    }
+
+    @Test
+    void copyOfADirectoryDoesNotControlTheOriginalsProcess(@TempDir Path copy) throws IOException {
+        node.start(List.of("sleep", "120"), /* detached= */ true);
+        try {
+            FileUtils.copyDirectory(directory.path().toFile(), copy.toFile());
+
+            new NodeProcess(node.getNode(), new ClusterDirectory(copy)).kill();
+
+            assertThat(node.isRunning()).isTrue();
+        } finally {
+            node.kill();
+        }
     }
 }
