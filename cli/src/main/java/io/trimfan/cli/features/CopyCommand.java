@@ -53,9 +53,11 @@ final class CopyCommand implements Runnable {
     public void run() {
         Credentials sourceCredentials = cluster.loadStoreCredentials(sourceUri, sourceCredentialsFile);
         Credentials targetCredentials = cluster.loadStoreCredentials(targetUri, targetCredentialsFile);
+        String source = cluster.withholdStorePassword(sourceUri);
+        String target = cluster.withholdStorePassword(targetUri);
         EntityCounts counts = keepsSourceWritable
-                ? StoreTransfer.copyStores(List.of(sourceUri), sourceCredentials, targetUri, targetCredentials)
-                : StoreMove.moveStore(sourceUri, sourceCredentials, targetUri, targetCredentials);
+                ? StoreTransfer.copyStores(List.of(source), sourceCredentials, target, targetCredentials)
+                : StoreMove.moveStore(source, sourceCredentials, target, targetCredentials);
         output.printResult(counts, () -> {
             output.printLine("Copied and verified %s.", counts);
             if (!keepsSourceWritable) {

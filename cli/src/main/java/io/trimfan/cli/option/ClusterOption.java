@@ -4,6 +4,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
+import io.trimfan.store.backend.StoreUri;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -49,6 +50,13 @@ public final class ClusterOption {
         }
         ClusterFile cluster = readClusterFile();
         return cluster.featureStore().equals(storeUri) ? cluster.loadCredentials() : Credentials.NONE;
+    }
+
+    /** Returns {@code storeUri} in a form that does not send the password of the cluster's store to another server. */
+    public String withholdStorePassword(String storeUri) {
+        return file == null
+                ? storeUri
+                : StoreUri.withholdPassword(storeUri, readClusterFile().featureStore());
     }
 
     public RegistryClient connectRegistry() {

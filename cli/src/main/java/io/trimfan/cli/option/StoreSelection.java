@@ -26,6 +26,6 @@ public final class StoreSelection {
     }
 
     public String getUri() {
-        return storeUri != null ? storeUri : cluster.readStoreUri();
+        return storeUri != null ? cluster.withholdStorePassword(storeUri) : cluster.readStoreUri();
     }
 }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class StoreSelectionTest {
@@ -54,5 +56,25 @@ class StoreSelectionTest {
 
         assertThat(findWriteToken("--feature-store=trimfan://other", "--credentials=" + file))
                 .isEqualTo(credentials.getToken(Role.WRITE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "valkey://a, valkey://b, valkey://b?password_file=",
+        "valkey://a, redis://b?change_feed=off, redis://b?change_feed=off&password_file=",
+        "valkey://a, valkey://a:6379/3, valkey://a:6379/3",
+        "valkey://a, valkey://b?password_file=b.txt, valkey://b?password_file=b.txt",
+        "valkey://a?password_file=a.txt, valkey://b, valkey://b",
+        "trimfan://a, valkey://b, valkey://b"
+    })
+    void passwordVariableOfTheClustersStoreGoesToNoOtherServer(
+            String clusterUri, String storeUri, String expectedUri, @TempDir Path clusterDirectory) throws IOException {
+        Path file = Files.writeString(
+                clusterDirectory.resolve("cluster.yaml"), "registry: a:1\nfeature_store: " + clusterUri);
+
+        StoreSelection selection =
+                CommandLine.populateCommand(new StoreSelection(), "--cluster=" + file, "--feature-store=" + storeUri);
+
+        assertThat(selection.getUri()).isEqualTo(expectedUri);
     }
 }

@@ -3,7 +3,6 @@ package io.trimfan.ingest.transfer;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
@@ -27,8 +26,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -185,7 +186,14 @@ public final class StoreTransfer {
     /** Decodes every entity, and returns a hash, independent of their order, of what remains at {@code timeMillis}. */
     @CanIgnoreReturnValue
     private static long computeDigest(StoreScan scan, long timeMillis) {
-        ChangeRule rule = new ChangeRule(Maps.uniqueIndex(Set.copyOf(scan.readLayouts()), GroupLayout::getId)::get);
+        // A scan without a snapshot may return the rows of a group that is newer than its first layouts.
+        Map<Long, GroupLayout> layoutsById = new HashMap<>();
+        ChangeRule rule = new ChangeRule(layoutId -> {
+            if (!layoutsById.containsKey(layoutId)) {
+                scan.readLayouts().forEach(layout -> layoutsById.put(layout.getId(), layout));
+            }
+            return layoutsById.get(layoutId);
+        });
         long digest = 0;
         for (List<EntityChange> page = scan.readEntities(); !page.isEmpty(); page = scan.readEntities()) {
             digest += page.stream()

@@ -16,10 +16,13 @@ public final class StorePassword {
 
     private StorePassword() {}
 
-    /** Reads {@code passwordFile}, or without one {@link #VARIABLE}. Returns the empty string for no password. */
+    /** Reads {@code passwordFile}, or without one {@link #VARIABLE}. Returns the empty string for no password, as for an empty path. */
     public static String readPassword(@Nullable Path passwordFile) {
         if (passwordFile == null) {
             return Strings.nullToEmpty(System.getenv(VARIABLE));
+        }
+        if (passwordFile.toString().isEmpty()) {
+            return "";
         }
         SecretFiles.checkPermissions(passwordFile);
         try {

@@ -179,6 +179,22 @@ public sealed interface StoreUri {
                 : uri;
     }
 
+    /**
+     * Returns {@code uri}, changed so that it does not use {@link StorePassword#VARIABLE} if that is the password of other servers,
+     * those of {@code ownerUri}.
+     */
+    static String withholdPassword(String uri, String ownerUri) {
+        return Valkey.SYNTAX.matcher(uri).matches()
+                        && Valkey.SYNTAX.matcher(ownerUri).matches()
+                        && parse(uri) instanceof Valkey store
+                        && parse(ownerUri) instanceof Valkey owner
+                        && store.passwordFile() == null
+                        && owner.passwordFile() == null
+                        && !owner.addresses().containsAll(store.addresses())
+                ? uri + (uri.contains("?") ? "&" : "?") + "password_file="
+                : uri;
+    }
+
     /** Returns {@code uri}, unless it names a SQLite file that opening would create. */
     @CanIgnoreReturnValue
     static String checkExists(String uri) {

@@ -28,6 +28,7 @@ final class NodeMonitor implements AutoCloseable {
     private static final Duration PROOF_LIFETIME = Duration.ofSeconds(2);
 
     private static final Duration ADDRESS_CHECK_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration ADDRESS_CHECK_TIMEOUT = Duration.ofSeconds(6);
 
     /**
      * The result of a poll that began at {@code requestNanos}.
@@ -55,6 +56,7 @@ final class NodeMonitor implements AutoCloseable {
     private final ValkeyNode node;
     private final Semaphore pollRequests = new Semaphore(0);
     private volatile Proof proof = createFailure("the feature store has not answered yet", System.nanoTime());
+    private volatile long addressConfirmedNanos = System.nanoTime();
     private volatile boolean polled;
     private volatile boolean closed;
 
@@ -183,6 +185,7 @@ final class NodeMonitor implements AutoCloseable {
                     .openConnection(node.getAddress(), Timeouts.READ)
                     .thenAccept(probe -> {
                         probe.close();
+                        addressConfirmedNanos = System.nanoTime();
                         if (probe.getInitialInfo().isPrimary()
                                 && !probe.getRunId().equals(connection.getRunId())) {
                             connection.close();
@@ -210,6 +213,11 @@ final class NodeMonitor implements AutoCloseable {
             // A replica may disconnect again before the next write.
             var _ = KnownReplicas.recordReplicas(connection, info);
         }
+        if (mayHaveBeenReplaced(connection, info)) {
+            lineage = null;
+            String problem = "lacks a replica, and its address takes no new connection, so it may have been replaced";
+            return new Proof(Status.UNPROVEN, describeServer(problem), info, 0, requestNanos);
+        }
         // SWAPDB replaces every row, and key tracking does not report it. CONFIG RESETSTAT could hide one.
         Lineage currentLineage =
                 new Lineage(info.getRunId(), info.getReplicationId(), comparison.floor(), info.getSwapStatistics());
@@ -219,6 +227,13 @@ final class NodeMonitor implements AutoCloseable {
         }
         commandCount = info.getCommandCount();
         return new Proof(Status.PROVEN, "", info, generation, requestNanos);
+    }
+
+    /** The address may have moved to a promoted replica that this process cannot reach. */
+    private boolean mayHaveBeenReplaced(ValkeyConnection connection, ServerInfo info) {
+        return !node.isRebuildable()
+                && hasElapsed(addressConfirmedNanos, ADDRESS_CHECK_TIMEOUT)
+                && !info.listReplicas().containsAll(awaitResult(KnownReplicas.recordReplicas(connection, info)));
     }
 
     private void updateProof(Proof next) {

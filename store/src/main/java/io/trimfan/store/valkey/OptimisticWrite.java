@@ -49,18 +49,20 @@ final class OptimisticWrite {
     private final ChangeRule rule;
     private final List<RowChange> changes;
     private final long startMillis;
+    private final boolean serverEvicts;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private final ChangeOutcome[] outcomes;
     private final Map<EntityKey, List<Integer>> pendingIndexesByKey = new LinkedHashMap<>();
     private final long ticket;
     private Duration leaseDuration = MIN_LEASE_DURATION;
 
-    /** {@code startMillis} is the server's present time. */
-    OptimisticWrite(WriteConnection server, ChangeRule rule, List<RowChange> changes, long startMillis) {
+    /** {@code info} has the server's present time. */
+    OptimisticWrite(WriteConnection server, ChangeRule rule, List<RowChange> changes, ServerInfo info) {
         this.server = server;
         this.rule = rule;
         this.changes = changes;
-        this.startMillis = startMillis;
+        startMillis = info.getTimeMillis();
+        serverEvicts = info.isEvicting();
         ticket = startMillis * 1000 + ThreadLocalRandom.current().nextInt(1000);
         outcomes = new ChangeOutcome[changes.size()];
         for (int index = 0; index < changes.size(); index++) {
@@ -118,8 +120,10 @@ final class OptimisticWrite {
     private CompletionStage<List<Long>> replaceEntities(List<EntityKey> keys, List<StoredEntity> entities) {
         long commitMillis = startMillis + stopwatch.elapsed().toMillis();
         List<byte[]> scriptKeys = Lists.newArrayList(ValkeyKeys.EXPIRIES, ValkeyKeys.FENCE);
-        List<byte[]> arguments =
-                Lists.newArrayList(ValkeyKeys.encodeText(ticket), ValkeyKeys.encodeText(leaseDuration.toMillis()));
+        List<byte[]> arguments = Lists.newArrayList(
+                ValkeyKeys.encodeText(ticket),
+                ValkeyKeys.encodeText(leaseDuration.toMillis()),
+                ValkeyKeys.encodeText(serverEvicts));
         for (int position = 0; position < keys.size(); position++) {
             StoredEntity previous = entities.get(position);
             StoredEntity next = previous;

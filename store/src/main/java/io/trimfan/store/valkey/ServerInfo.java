@@ -114,13 +114,17 @@ record ServerInfo(Map<String, String> fields) {
             return Optional.of("has no append-only file, so a restart loses rows;"
                     + " set 'appendonly yes' and 'appendfsync always'");
         }
-        // The volatile-* policies evict only keys that expire, and no row does.
-        String policy = fields.getOrDefault("maxmemory_policy", "");
-        if (policy.startsWith("allkeys") && !"0".equals(fields.get("maxmemory"))) {
-            return Optional.of(
-                    "has maxmemory-policy=%s, so it evicts rows; set 'maxmemory-policy noeviction'".formatted(policy));
+        if (isEvicting()) {
+            return Optional.of("has maxmemory-policy=%s, so it evicts rows; set 'maxmemory-policy noeviction'"
+                    .formatted(fields.get("maxmemory_policy")));
         }
         return Optional.empty();
+    }
+
+    /** The volatile-* policies evict only keys that expire, and no row does unless this is true. */
+    boolean isEvicting() {
+        return fields.getOrDefault("maxmemory_policy", "").startsWith("allkeys")
+                && !"0".equals(fields.get("maxmemory"));
     }
 
     private String getField(String name) {

@@ -40,8 +40,7 @@ record ValkeyWriter(
                 server.awaitReply(server.getCommands().hset(ValkeyKeys.LAYOUTS, field, layout.toJson()));
             }
         }
-        List<ChangeOutcome> outcomes =
-                new OptimisticWrite(server, layouts.createRule(), changes, info.getTimeMillis()).applyChanges();
+        List<ChangeOutcome> outcomes = new OptimisticWrite(server, layouts.createRule(), changes, info).applyChanges();
         confirmCommit(server, info);
         return new StoreBackend.Commit(outcomes, requestSync(server));
     }

@@ -5,11 +5,24 @@
 --          Then per entity: the keys of its row, its metadata and its lease.
 -- ARGV[1]  the writer's ticket, a number that is lower for a commit that began earlier
 -- ARGV[2]  the duration of a lease in milliseconds
+-- ARGV[3]  'true' if the server evicts keys
 --          Then per entity: the expected row header (format version and revision), the expected metadata, the new row,
 --          the new metadata, and the expiry time. An empty string stands for none.
 --
 -- A writer that finds an entity changed takes its lease, which keeps later commits off the entity until the writer's next
 -- attempt. Otherwise a slow writer would never win against a stream of fast ones.
+--
+-- A server may evict only one of an entity's two keys. So there, both have a time to live, which marks each as one of two. That
+-- of the row also removes it if its expiry is lost.
+local EXPIRY_MARGIN_MILLIS, NEVER_MILLIS = 1000, '9000000000000000'
+local evicts = ARGV[3] == 'true'
+
+local function deleteOrphan(key, otherKey)
+  if redis.call('PTTL', key) >= 0 and redis.call('EXISTS', otherKey) == 0 then
+    redis.call('DEL', key)
+  end
+end
+
 local function storeValue(key, old, new)
   if new ~= '' then
     redis.call('SET', key, new)
@@ -23,9 +36,13 @@ if redis.call('EXISTS', KEYS[2]) == 1 then
 end
 
 local replaced = {}
-for i = 1, (#ARGV - 2) / 5 do
+for i = 1, (#ARGV - 3) / 5 do
   local rowKey, metadataKey, leaseKey = unpack(KEYS, 3 * i, 3 * i + 2)
-  local oldHeader, oldMetadata, row, metadata, expiry = unpack(ARGV, 5 * i - 2, 5 * i + 2)
+  local oldHeader, oldMetadata, row, metadata, expiry = unpack(ARGV, 5 * i - 1, 5 * i + 3)
+  if evicts then
+    deleteOrphan(rowKey, metadataKey)
+    deleteOrphan(metadataKey, rowKey)
+  end
   local lease = redis.call('GET', leaseKey)
   if lease and tonumber(lease) < tonumber(ARGV[1]) then
     replaced[i] = 0
@@ -38,6 +55,10 @@ for i = 1, (#ARGV - 2) / 5 do
     end
     storeValue(rowKey, oldHeader, row)
     storeValue(metadataKey, oldMetadata, metadata)
+    if evicts and row ~= '' and metadata ~= '' then
+      redis.call('PEXPIREAT', rowKey, expiry == '' and NEVER_MILLIS or string.format('%.0f', expiry + EXPIRY_MARGIN_MILLIS))
+      redis.call('PEXPIREAT', metadataKey, NEVER_MILLIS)
+    end
     if expiry ~= '' then
       redis.call('ZADD', KEYS[1], expiry, rowKey)
     else

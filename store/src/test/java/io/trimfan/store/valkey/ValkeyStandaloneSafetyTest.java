@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     @AutoClose
@@ -259,6 +260,22 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     }
 
     @Test
+    void storeLeavesReplacedPrimaryEvenIfItCannotReachTheNewOne() throws IOException {
+        startReplica();
+        StallingProxy address = new StallingProxy(primary.getPort(), "no such command");
+        try (address) {
+            reopenStore("valkey://127.0.0.1:" + address.getPort());
+            writeRow(1);
+
+            replica.runOkCommand("REPLICAOF NO ONE");
+        }
+
+        await().atMost(ValkeyServer.TIMEOUT)
+                .until(() -> store.getShardStates().getFirst().detail().contains("may have been replaced"));
+        assertFailure(startFetch(1), Code.UNAVAILABLE, "feature store");
+    }
+
+    @Test
     void closingIdleConnectionsFailsNoOperation() throws IOException {
         for (int round = 0; round < 100; round++) {
             long revision = writeRow(1);
@@ -283,6 +300,21 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
         waitForRevision(1, savedRevision);
         assertThat(store.getShardStates().getFirst().generation()).isNotEqualTo(generation);
         assertThat(writeRow(1)).isNotIn(savedRevision, lostRevision).isEqualTo(fetchRevision(1));
+    }
+
+    @Test
+    @ExpectedToFail("Record 18: only the memory of running processes tells an old disk from a current one")
+    void lossIsNoticedByAProcessThatStartsAfterIt() throws IOException {
+        writeRow(1);
+        Path backup = primary.copyData();
+        writeRow(1);
+        store.close();
+        store = null;
+
+        primary.restartWithData(backup);
+        reopenStore(primary.getUri());
+
+        assertFailure(startFetch(1), Code.UNAVAILABLE, "lacks acknowledged writes");
     }
 
     @Test

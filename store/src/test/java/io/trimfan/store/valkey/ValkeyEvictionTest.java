@@ -1,0 +1,58 @@
+package io.trimfan.store.valkey;
+
+import static io.trimfan.core.feature.Scope.CANDIDATE;
+import static io.trimfan.store.FeatureStoreContract.createGroup;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.store.EntityEvent;
+import io.trimfan.store.FeatureStoreContract;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** DEL stands for the eviction of one key. */
+class ValkeyEvictionTest extends ValkeySafetyFixture {
+    @AutoClose
+    ValkeyServer server;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = new ValkeyServer(directory, "--maxmemory", "1gb", "--maxmemory-policy", "allkeys-lru");
+        reopenStore(server.getUri() + "?durability=rebuildable");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "trimfan:expiries:v1"})
+    void rowExpiresWithoutItsMetadata(String otherKey) throws IOException {
+        writeEvent(EntityEvent.NO_EVENT_TIME, Map.of("tags", 2L));
+
+        server.runCommand("DEL trimfan:metadata:candidate:1 " + otherKey);
+
+        await().atMost(ValkeyServer.TIMEOUT).until(() -> awaitResult(startFetch(1))[0] == null);
+    }
+
+    @Test
+    void evictedRowCanBeWrittenAgainWithAnEarlierEventTime() throws IOException {
+        long nowMillis = System.currentTimeMillis();
+        writeEvent(nowMillis, Map.of());
+
+        server.runCommand("DEL trimfan:candidate:1");
+
+        assertThat(writeEvent(nowMillis - 1000, Map.of())).isEqualTo(fetchRevision(1));
+    }
+
+    @CanIgnoreReturnValue
+    private long writeEvent(long eventTimeMillis, Map<String, Long> ttlSeconds) {
+        return awaitResult(store.writeRows(
+                CANDIDATE,
+                List.of(FeatureStoreContract.createEvent(1, eventTimeMillis, ttlSeconds, createGroup("tags")))))[0];
+    }
+}
