@@ -49,6 +49,10 @@
       <artifactId>commons-io</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.trimfan</groupId>
       <artifactId>trimfan-core</artifactId>
       <version>${project.version}</version>

@@ -241,6 +241,17 @@ class DirectoryLoadTest {
     }
 
     @Test
+    void linkToPartitionSuppliesItsColumn() throws IOException {
+        Path partition = load.writeText("table/ctr_7d=0.25/rows", ROW).getParent();
+
+        assertThat(load.loadFile(Files.createSymbolicLink(load.directory.resolve("latest"), partition))
+                        .error())
+                .isNull();
+
+        assertThat(load.fetchValues(1)).containsEntry("ctr_7d", FeatureValue.ofDoubles(CTR, 0.25));
+    }
+
+    @Test
     void partitionValueThatDoesNotFitIsAnError() throws IOException {
         load.writeText("table/age=300/rows", "{\"id\":1}");
 

@@ -111,6 +111,58 @@ class TextFormatsTest {
         assertThat(load.fetchValues(3)).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"damaged", "truncated", "plain", "padded"})
+    void gzipMemberWithoutValidHeaderIsAnError(String kind) throws IOException {
+        byte[] member = compressText(CSV);
+        byte[] remainder = switch (kind) {
+            case "damaged" -> Arrays.copyOfRange(member, 1, member.length);
+            case "truncated" -> Arrays.copyOf(member, 8);
+            case "plain" -> CSV.getBytes(UTF_8);
+            default -> Bytes.concat(new byte[512], member);
+        };
+        Path file = load.directory.resolve("rows.gz");
+
+        assertThat(load.loadFile(Files.write(file, Bytes.concat(member, remainder)))
+                        .error())
+                .contains("corrupt");
+        assertThat(load.loadFile(Files.write(file, Bytes.concat(member, member)))
+                        .writtenRowCount())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void gzipFileWithWrongChecksumWritesNothing() throws IOException {
+        byte[] bytes = compressText(JSON_LINES + (" ".repeat(1000) + "\n").repeat(5000));
+        bytes[bytes.length - 8] ^= 1;
+
+        LoadSummary summary = load.loadFile(Files.write(load.directory.resolve("rows.gz"), bytes));
+
+        assertThat(summary.error()).contains("corrupt");
+        assertThat(summary.writtenRowCount()).isZero();
+    }
+
+    private static byte[] compressText(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,age,ctr_7d", "age,id,ctr_7d", "post,age,ctr_7d"})
+    void headerWithOtherColumnsStopsLoadDespiteMaxErrors(String header) throws IOException {
+        load.features = List.of(CTR, AGE);
+        load.maxErrorCount = 10;
+
+        LoadSummary summary =
+                load.loadText("id,ctr_7d,age\n1,2,3\n\uFEFF\"ID\",ctr_7d,age\n4,5,6\n" + header + "\n7,8,9\n");
+
+        assertThat(summary.error()).contains("line 5 is another header");
+        assertThat(summary.writtenRowCount()).isEqualTo(2);
+    }
+
     @Test
     void rowWithIdBetweenOtherSeparatorsIsNoHeader() throws IOException {
         load.features = List.of(AGE);

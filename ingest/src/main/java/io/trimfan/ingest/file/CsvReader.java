@@ -133,19 +133,51 @@ final class CsvReader implements FeatureFileReader {
         List<CsvRecord> records = new ArrayList<>();
         long length = 0;
         try {
-            while (failure == null && length < CHUNK_LENGTH) {
+            while (failure == null && (length < CHUNK_LENGTH || records.isEmpty())) {
                 CsvRecord record = tokenizer.readRecord();
                 if (record == null) {
                     break;
                 }
                 checkNoRowsEnclosed(record);
-                records.add(record);
+                if (!isRepeatedHeader(record)) {
+                    records.add(record);
+                }
                 length += record.textLength() + record.fields().size();
             }
         } catch (IOException | TrimfanException e) {
             failure = e;
         }
         return records;
+    }
+
+    /** Concatenated exports repeat the header. Throws if it differs, because the later rows have other columns. */
+    private boolean isRepeatedHeader(CsvRecord record) {
+        List<String> fields = record.fields();
+        if (idIndex < fields.size() && Longs.tryParse(fields.get(idIndex)) != null) {
+            return false;
+        }
+        List<String> headerNames = normalizeNames(names);
+        List<String> recordNames = normalizeNames(fields);
+        if (recordNames.equals(headerNames)) {
+            return true;
+        }
+        Set<String> distinctNames = Set.copyOf(recordNames);
+        if (IntStream.range(0, slots.length)
+                .anyMatch(index ->
+                        slots[index] != ColumnResolver.IGNORED && distinctNames.contains(headerNames.get(index)))) {
+            throw invalidArgument(
+                    "line %d is another header, with the columns %.300s instead of %.300s; load the parts as separate files",
+                    record.lineNumber(), fields, names);
+        }
+        return false;
+    }
+
+    // The byte order mark of a later export precedes its first name, and the quote around it.
+    private static List<String> normalizeNames(List<String> names) {
+        return names.stream()
+                .map(CharMatcher.anyOf("\uFEFF\"")::trimFrom)
+                .map(ColumnResolver::normalizeName)
+                .toList();
     }
 
     /** Refuses a record of several lines if two of them would be rows without quoting. */
@@ -202,9 +234,6 @@ final class CsvReader implements FeatureFileReader {
             return;
         }
         List<String> fields = record.fields();
-        if (fields.equals(names)) {
-            return; // Concatenated exports repeat the header.
-        }
         int index = slots.length;
         try {
             checkFieldCount(fields);

@@ -23,10 +23,17 @@ final class PartitionColumns implements ColumnResolver {
     private final Map<String, PartitionValue> unresolvedValues = new LinkedHashMap<>();
     private final List<Column> columns = new ArrayList<>();
 
-    PartitionColumns(Path file, ColumnResolver resolver, CsvStrings strings) {
+    PartitionColumns(Path file, ColumnResolver resolver, CsvStrings strings) throws IOException {
         this.resolver = resolver;
         this.strings = strings;
-        Path path = file.normalize();
+        // The working directory and the target of a link can be partitions too.
+        if (!InputFile.isPipe(file)) {
+            collectValues(file.toRealPath());
+        }
+        collectValues(file.normalize());
+    }
+
+    private void collectValues(Path path) {
         for (int index = 0; index < path.getNameCount() - 1; index++) {
             PartitionValue value = PartitionValue.parse(path.getName(index).toString());
             if (value != null) {

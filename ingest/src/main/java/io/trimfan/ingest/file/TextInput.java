@@ -2,7 +2,6 @@ package io.trimfan.ingest.file;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.io.CountingInputStream;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
@@ -15,7 +14,6 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
@@ -27,9 +25,9 @@ record TextInput(BufferedReader reader, TruncatableStream source, CountingInputS
     private static final int BUFFER_SIZE = 1 << 16;
 
     static TextInput open(Path file) throws IOException {
-        CountingInputStream fileStream = new CountingInputStream(new FileInputStream(file.toFile()));
+        CountingInputStream fileStream = new CountingInputStream(openBytes(file));
         try {
-            TruncatableStream source = new TruncatableStream(decompressStream(new BufferedInputStream(fileStream)));
+            TruncatableStream source = CompressedFiles.decompressStream(new BufferedInputStream(fileStream));
             BufferedInputStream content = new BufferedInputStream(source);
             FileSignatures.checkSupported(FileSignatures.peekPrefix(content));
             BOMInputStream text = BOMInputStream.builder()
@@ -48,12 +46,14 @@ record TextInput(BufferedReader reader, TruncatableStream source, CountingInputS
         }
     }
 
-    private static InputStream decompressStream(BufferedInputStream stream) throws IOException {
-        String prefix = FileSignatures.peekPrefix(stream);
-        if (FileSignatures.isGzip(prefix)) {
-            return new GZIPInputStream(stream, BUFFER_SIZE);
+    private static InputStream openBytes(Path file) throws IOException {
+        BufferedInputStream stream = new BufferedInputStream(new FileInputStream(file.toFile()));
+        try {
+            return CompressedFiles.isCompressed(stream) ? CompressedFiles.openVerified(file, stream) : stream;
+        } catch (IOException | RuntimeException e) {
+            stream.close();
+            throw e;
         }
-        return FileSignatures.isZstandard(prefix) ? new ZstdInputStream(stream) : stream;
     }
 
     /** Returns the remaining characters. It throws in place of the end of a truncated file. */

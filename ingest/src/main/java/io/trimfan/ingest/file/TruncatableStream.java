@@ -4,6 +4,7 @@ import com.github.luben.zstd.ZstdIOException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import org.apache.commons.compress.compressors.CompressorInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,21 @@ final class TruncatableStream extends ProxyInputStream {
 
     TruncatableStream(InputStream source) {
         super(source);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+        if (truncation != null) {
+            return -1;
+        }
+        long startCount = getDecodedCount();
+        int count = super.read(bytes, offset, length);
+        // The gzip decoder may throw after it has filled a part of the array.
+        return count < 0 && getDecodedCount() > startCount ? (int) (getDecodedCount() - startCount) : count;
+    }
+
+    private long getDecodedCount() {
+        return in instanceof CompressorInputStream decoder ? decoder.getBytesRead() : 0;
     }
 
     @Override

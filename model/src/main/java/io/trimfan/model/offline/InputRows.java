@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * Reads model inputs from JSON Lines, which may be gzipped: one object per candidate, with features of any scope and an optional {@code id}.
@@ -77,7 +78,13 @@ public final class InputRows {
             input.mark(2);
             boolean isGzip = (input.read() | (input.read() << 8)) == GZIPInputStream.GZIP_MAGIC;
             input.reset();
-            return isGzip ? new GZIPInputStream(input) : input;
+            // GZIPInputStream would take a damaged header of a later member for the end of the file.
+            return isGzip
+                    ? GzipCompressorInputStream.builder()
+                            .setInputStream(input)
+                            .setDecompressConcatenated(true)
+                            .get()
+                    : input;
         } catch (IOException e) {
             input.close();
             throw e;

@@ -13,9 +13,12 @@ import io.trimfan.model.Link;
 import io.trimfan.model.Model;
 import io.trimfan.model.importer.ModelImporter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +48,17 @@ class OfflineScoringTest {
                 {"hour":5,"_absent":["unread"]}
                 {"hour":5,"_absent":["ctr"]}
                 """)).isEqualTo(new float[] {1.5f, 3, 3, 3, Float.NaN});
+    }
+
+    @Test
+    void refusesRowsAfterGzipMemberThatAreNotCompressed() throws IOException {
+        Path file = directory.resolve("rows.gz");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write("{\"hour\":1}\n".getBytes(UTF_8));
+        }
+        Files.writeString(file, "{\"hour\":2}\n", StandardOpenOption.APPEND);
+
+        assertThatExceptionOfType(IOException.class).isThrownBy(() -> FileScorer.scoreFile(MODEL, CATALOG, file));
     }
 
     @Test
