@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves clients from whichever replica the supervisor has open. */
@@ -51,12 +52,18 @@ final class LocalReplica implements ShardReplica {
     @Override
     public Rows readRows(Scope[] scopes, long[] ids, long maxBytes) {
         events.rowsRead().increment(ids.length);
-        return readWithProof((reader, proof) -> reader.readRows(
-                scopes,
-                ids,
-                maxBytes,
-                proof,
-                supervisor.getMonitor().getClock().findTimeMillis(proof.nanos()).orElse(0)));
+        return readWithProof(
+                RaftReplica::findAcknowledgementProof,
+                (reader, proof) -> reader.readRows(
+                        scopes,
+                        ids,
+                        maxBytes,
+                        proof,
+                        supervisor
+                                .getMonitor()
+                                .getClock()
+                                .findTimeMillis(proof.nanos())
+                                .orElse(0)));
     }
 
     @Override
@@ -75,10 +82,15 @@ final class LocalReplica implements ShardReplica {
         return readWithProof((reader, proof) -> reader.readChanges(afterIndex, maxEntityCount, proof));
     }
 
-    /** Takes the proof first, so that the rows are at least as new as it says. */
     private <T> T readWithProof(BiFunction<ShardReader, Proof, T> query) {
+        return readWithProof(replica -> replica.getProofs().findProof(), query);
+    }
+
+    /** Takes the proof first, so that the rows are at least as new as it says. */
+    private <T> T readWithProof(
+            Function<RaftReplica, @Nullable Proof> proofSource, BiFunction<ShardReader, Proof, T> query) {
         RaftReplica replica = getReplica();
-        Proof proof = replica.getProofs().findProof();
+        Proof proof = proofSource.apply(replica);
         if (proof == null) {
             throw describeUnavailability();
         }

@@ -132,6 +132,11 @@ final class BackedFeatureStore implements FeatureStore {
     }
 
     @Override
+    public int getPendingWriteCount(int shard) {
+        return writer.getPendingWriteCount(shard);
+    }
+
+    @Override
     public PendingWrite submitRows(Scope scope, List<? extends EntityEvent> events) {
         long firstRevision = random.nextLong(1, Long.MAX_VALUE - events.size());
         CompletableFuture<Commit> applied = submitChanges(

@@ -90,6 +90,9 @@ public interface FeatureStore extends AutoCloseable {
     /** Applies {@code events} in order. Each one that changes a row gives it a new revision. */
     PendingWrite submitRows(Scope scope, List<? extends EntityEvent> events);
 
+    /** Returns the number of this instance's calls that wait for {@code shard}, or 0 for a kind of store that has no shards. */
+    int getPendingWriteCount(int shard);
+
     /** Like {@link #submitRows}; returns the new revisions once the store has acknowledged them as durable. */
     default CompletableFuture<long[]> writeRows(Scope scope, List<EntityWrite> writes) {
         return submitRows(scope, writes).acknowledged();

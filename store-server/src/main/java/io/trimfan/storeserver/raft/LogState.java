@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param termTrusted whether the node's vote guard rules out that it has forgotten a later term
  * @param leaderCommitIndex the commit index, if the node is a leader that has committed an entry of its own term
+ * @param knownCommitIndex the commit index, or null if the node cannot take part in {@link PollRound#findAcknowledgedIndex}
  * @param voterSets the node IDs of the voters: two sets while the voters change, and otherwise one
  */
 public record LogState(
@@ -18,6 +19,7 @@ public record LogState(
         LogPosition lastEntry,
         boolean termTrusted,
         @Nullable Long leaderCommitIndex,
+        @Nullable Long knownCommitIndex,
         List<Set<Integer>> voterSets) {
     Set<Integer> collectVoterIds() {
         return voterSets.stream().flatMap(Set::stream).collect(Collectors.toCollection(TreeSet::new));

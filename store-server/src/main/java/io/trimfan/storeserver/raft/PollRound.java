@@ -1,7 +1,13 @@
 package io.trimfan.storeserver.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,19 +30,37 @@ public record PollRound(long startNanos, Map<Integer, LogState> states) {
         for (Map.Entry<Integer, LogState> entry : states.entrySet()) {
             LogState state = entry.getValue();
             Long commitIndex = state.leaderCommitIndex();
-            if (commitIndex != null
-                    && state.voterSets().stream().allMatch(voterIds -> hasMajorityUpToTerm(voterIds, state.term()))) {
+            if (commitIndex != null && hasMajority(state.voterSets(), nodeId -> isUpToTerm(nodeId, state.term()))) {
                 return new Leader(entry.getKey(), commitIndex, state);
             }
         }
         return null;
     }
 
-    private boolean hasMajorityUpToTerm(Set<Integer> voterIds, long term) {
-        return voterIds.stream()
-                        .map(states::get)
-                        .filter(state -> state != null && state.termTrusted() && state.term() <= term)
-                        .count()
-                > voterIds.size() / 2;
+    /**
+     * Returns an index that covers every write that was acknowledged before the round started, or null. It needs no leader:
+     * a majority knows of a write's commit before it is acknowledged, and shares a voter with any majority that responds. The
+     * voters of the highest index decide, since a majority of them would have to hold any later change of the voters, and a
+     * node with an uncommitted change reports no index. See journal/k74-absence-during-an-election.md.
+     */
+    @Nullable
+    Long findAcknowledgedIndex() {
+        Map<Integer, LogState> reports = Maps.filterValues(states, state -> state.knownCommitIndex() != null);
+        return reports.values().stream()
+                .max(Comparator.comparingLong(state -> requireNonNull(state.knownCommitIndex())))
+                .filter(newest -> hasMajority(newest.voterSets(), reports::containsKey))
+                .map(LogState::knownCommitIndex)
+                .orElse(null);
+    }
+
+    private boolean isUpToTerm(int nodeId, long term) {
+        LogState state = states.get(nodeId);
+        return state != null && state.termTrusted() && state.term() <= term;
+    }
+
+    /** Whether a majority of each of {@code voterSets} satisfies {@code condition}. */
+    static boolean hasMajority(List<Set<Integer>> voterSets, IntPredicate condition) {
+        return voterSets.stream()
+                .allMatch(voterIds -> voterIds.stream().filter(condition::test).count() > voterIds.size() / 2);
     }
 }

@@ -21,6 +21,7 @@ import org.apache.ratis.protocol.RaftClientReply;
  */
 public final class Proposals {
     static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration HEARTBEAT_RETRY_INTERVAL = Duration.ofMillis(50);
 
     private final RatisClient ratis;
     private final RaftSender sender;
@@ -86,15 +87,31 @@ public final class Proposals {
         }
     }
 
-    /** Blocks until the entry is applied, and returns the results of its batches, joined as {@link ByteStrings}. */
+    /** Blocks until the entry may be acknowledged, and returns the results of its batches, joined as {@link ByteStrings}. */
     public byte[] awaitResults(long proposalId) {
         CompletableFuture<RaftClientReply> future = repliesByProposalId.asMap().remove(proposalId);
         if (future == null) {
             throw new TrimfanException(Code.UNAVAILABLE, "the shard's leader no longer knows proposal %d", proposalId);
         }
+        long deadlineNanos = System.nanoTime() + COMMIT_TIMEOUT.toNanos();
         RaftClientReply reply = RatisClient.awaitReply(future, COMMIT_TIMEOUT);
-        // The writer may read from any replica next.
-        sender.sendHeartbeats();
+        publishCommit(reply.getLogIndex(), ShardPeers.toNodeId(reply.getServerId()), deadlineNanos);
         return reply.getMessage().getContent().toByteArray();
+    }
+
+    /**
+     * Blocks until a majority knows that {@code index} is committed. If this leader then fails, another voter can serve the
+     * write before any election, and {@link PollRound#findAcknowledgedIndex} covers it.
+     */
+    private void publishCommit(long index, int leaderId, long deadlineNanos) {
+        sender.sendHeartbeats();
+        while (!sender.getFollowerCommits()
+                .awaitMajority(index, leaderId, membership.listVoterSets(), HEARTBEAT_RETRY_INTERVAL)) {
+            if (sender.getFollowers().isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+                throw new TrimfanException(
+                        Code.UNAVAILABLE, "no majority of the shard's voters has confirmed commit index %d", index);
+            }
+            sender.sendHeartbeats();
+        }
     }
 }

@@ -20,12 +20,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -44,6 +46,9 @@ public final class RaftReplica implements AutoCloseable {
     /** An override first gives the voters that are up the time to respond. */
     private static final Duration OVERRIDE_DELAY = Duration.ofSeconds(2);
 
+    /** Releases that lack this version acknowledge a write that only the leader knows to be committed. */
+    private static final int MIN_RULE_VERSION_OF_PUBLISHED_COMMITS = 2;
+
     static {
         // ExitUtils replaces the process's handler when it is loaded, with one that would then only log.
         Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
@@ -57,6 +62,10 @@ public final class RaftReplica implements AutoCloseable {
     private final VoteGuard guard;
     private final VoterListCheck voterListCheck = new VoterListCheck();
     private final ProofTracker proofs;
+
+    /** These need no leader, but cover only the acknowledged writes. Another replica may have exposed a later commit. */
+    private final ProofTracker acknowledgementProofs = new ProofTracker(() -> {});
+
     private final ShardPeers peers;
     private final ShardStateMachine stateMachine;
     private final RaftSender sender;
@@ -90,8 +99,8 @@ public final class RaftReplica implements AutoCloseable {
                 new MemberListFile(raftDirectory.resolve(identity.storeId().toString()));
         memberListFile.repairOriginal();
         AppliedIndexFile appliedIndexFile = options.founders().size() == 1 ? new AppliedIndexFile(raftDirectory) : null;
-        StateMachineListener listener =
-                new StateMachineListener(proofs, appliedIndexFile, memberListFile, events, client, failure);
+        StateMachineListener listener = new StateMachineListener(
+                proofs, acknowledgementProofs, appliedIndexFile, memberListFile, events, client, failure);
         stateMachine = new ShardStateMachine(rowsDirectory, options.cacheBytes(), listener);
         sender = new RaftSender(peers, guard, new ReplicaVerifier(stateMachine, listener::onFailure));
         division =
@@ -108,6 +117,7 @@ public final class RaftReplica implements AutoCloseable {
 
     private record StateMachineListener(
             ProofTracker proofs,
+            ProofTracker acknowledgementProofs,
             @Nullable AppliedIndexFile appliedIndexFile,
             MemberListFile memberListFile,
             ReplicaEvents events,
@@ -123,6 +133,7 @@ public final class RaftReplica implements AutoCloseable {
             } catch (IOException e) {
                 onFailure(e);
             }
+            acknowledgementProofs.recordAppliedIndex(index);
             proofs.recordAppliedIndex(index);
         }
 
@@ -162,6 +173,10 @@ public final class RaftReplica implements AutoCloseable {
     public void onRoundProgress(PollRound round, Map<Integer, NodeStatus> statuses) {
         Long since = overrideNanos;
         guard.recordRound(round, since != null && round.startNanos() - since > OVERRIDE_DELAY.toNanos());
+        Long acknowledgedIndex = round.findAcknowledgedIndex();
+        if (acknowledgedIndex != null) {
+            acknowledgementProofs.recordCommitIndex(acknowledgedIndex, round.startNanos());
+        }
         PollRound.Leader leader = round.findConfirmedLeader();
         if (leader == null) {
             return;
@@ -221,16 +236,39 @@ public final class RaftReplica implements AutoCloseable {
         SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
         LogPosition lastEntry = Comparators.max(
                 LogPosition.of(lastLogEntry), LogPosition.of(snapshot == null ? null : snapshot.getTermIndex()));
-        return new LogState(term, lastEntry, guard.allowsLeader(term), commitIndex, membership.listVoterSets());
+        // A restart forgets the commit index, until a leader's proof restores it.
+        boolean isCommitIndexKnown =
+                proofs.findProof() != null && stateMachine.getRuleVersion() >= MIN_RULE_VERSION_OF_PUBLISHED_COMMITS;
+        RaftConfiguration configuration = division.getRaftConf();
+        long knownCommitIndex = division.getRaftLog().getLastCommittedIndex();
+        List<Set<Integer>> voterSets = membership.listVoterSets();
+        boolean areVotersCommitted =
+                configuration.getLogEntryIndex() <= knownCommitIndex && configuration.equals(division.getRaftConf());
+        return new LogState(
+                term,
+                lastEntry,
+                guard.allowsLeader(term),
+                commitIndex,
+                isCommitIndexKnown && areVotersCommitted ? knownCommitIndex : null,
+                voterSets);
+    }
+
+    /** Returns the applied index, with the latest time at which it covered every acknowledged write. */
+    public @Nullable Proof findAcknowledgementProof() {
+        Proof proof = proofs.findProof();
+        Proof leaderless = acknowledgementProofs.findProof();
+        return proof == null || leaderless == null || leaderless.nanos() - proof.nanos() <= 0
+                ? proof
+                : new Proof(proof.index(), leaderless.nanos());
     }
 
     public NodeStatus getStatus(List<StoreMember> membersOfOtherShards, @Nullable String spaceShortage) {
         DivisionInfo info = division.getInfo();
-        Proof proof = proofs.findProof();
-        Long proofAgeMs = proof == null ? null : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - proof.nanos());
+        Long proofAgeMs = findAgeMs(findAcknowledgementProof());
+        Long leaderProofAgeMs = findAgeMs(proofs.findProof());
         boolean readable = proofAgeMs != null && proofAgeMs < MAX_READABLE_AGE.toMillis();
-        boolean writable = proofAgeMs != null
-                && Math.max(proofAgeMs, proofs.getTimeSinceApply().toMillis()) < MAX_WRITABLE_AGE.toMillis();
+        boolean writable = leaderProofAgeMs != null
+                && Math.max(leaderProofAgeMs, proofs.getTimeSinceApply().toMillis()) < MAX_WRITABLE_AGE.toMillis();
         List<StoreMember> members = membership.listMembers();
         boolean voting =
                 guard.isOpen() && members.stream().anyMatch(member -> member.id() == self.id() && member.voter());
@@ -258,6 +296,10 @@ public final class RaftReplica implements AutoCloseable {
                 proofAgeMs,
                 detail,
                 Stream.concat(members.stream(), membersOfOtherShards.stream()).toList());
+    }
+
+    private static @Nullable Long findAgeMs(@Nullable Proof proof) {
+        return proof == null ? null : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - proof.nanos());
     }
 
     public boolean isGuardWaiting() {

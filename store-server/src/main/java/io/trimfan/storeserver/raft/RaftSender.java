@@ -55,6 +55,7 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
     private final VoteGuard guard;
     private final ReplicaVerifier verifier;
     private final Map<Integer, LogAppender> appendersByNodeId = new ConcurrentHashMap<>();
+    private final FollowerCommits followerCommits = new FollowerCommits();
     private volatile long lastChunkNanos = System.nanoTime() - LAST_CHUNK_TIMEOUT.toNanos();
 
     RaftSender(ShardPeers peers, VoteGuard guard, ReplicaVerifier verifier) {
@@ -89,6 +90,7 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
             throw reportLaterTerm(appender, reply.getTerm());
         }
+        followerCommits.recordCommitIndex(getRecipientId(request.getServerRequest()), reply.getFollowerCommit());
         FollowerInfo follower = appender.getFollower();
         RaftLog log = appender.getRaftLog();
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
@@ -168,6 +170,10 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
                 .filter(LogAppender::isRunning)
                 .map(LogAppender::getFollower)
                 .toList();
+    }
+
+    FollowerCommits getFollowerCommits() {
+        return followerCommits;
     }
 
     /** Sends the commit index to the members that have every entry. The others get it with their next entries. */

@@ -27,7 +27,8 @@ public interface ShardReplica {
     /**
      * The rows of one read.
      *
-     * @param proof each row is as of {@code proof.index()} or later
+     * @param proof each row is as of {@code proof.index()} or later. It needs no leader, and so covers only the changes that
+     *     were acknowledged before {@code proof.nanos()}.
      * @param rows encoded rows, with null for an entity that has none
      * @param ttlMillis see {@link io.trimfan.store.wire.Reply.Rows}
      */
@@ -101,7 +102,7 @@ public interface ShardReplica {
 
     /**
      * Commits an encoded {@link ChangeBatch} through the shard's leader. Never blocks. Completes once a majority of the
-     * voters has the batch on disk, or fails within 3 s.
+     * voters has the batch on disk and knows that it is committed, or fails within 3 s.
      *
      * <p>After {@code UNAVAILABLE} (no leader, a timeout, or an earlier pending batch has not arrived) and {@code
      * RESOURCE_EXHAUSTED}, the writer sends its pending batches again in order, through any replica. Other codes are

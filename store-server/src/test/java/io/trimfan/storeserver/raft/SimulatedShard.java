@@ -157,6 +157,7 @@ final class SimulatedShard {
                     disk.getLastEntry(),
                     guard.allowsLeader(disk.term),
                     isReadyLeader ? commitCount - 1L : null,
+                    null,
                     VOTER_SETS);
         }
 

@@ -39,9 +39,9 @@ final class VoteGuardTest {
     @Test
     void aReplacedVoterVotesOnlyForALogThatHasItsReplacement() {
         VoteGuard guard = new VoteGuard(2, true);
-        LogState empty = new LogState(0, LogPosition.NONE, false, null, List.of(Set.of(1, 2, 3)));
-        LogState follower = new LogState(4, new LogPosition(4, 90), true, null, List.of(Set.of(3, 4, 5)));
-        LogState leader = new LogState(4, new LogPosition(4, 91), true, 90L, follower.voterSets());
+        LogState empty = new LogState(0, LogPosition.NONE, false, null, null, List.of(Set.of(1, 2, 3)));
+        LogState follower = new LogState(4, new LogPosition(4, 90), true, null, null, List.of(Set.of(3, 4, 5)));
+        LogState leader = new LogState(4, new LogPosition(4, 91), true, 90L, null, follower.voterSets());
 
         guard.recordRound(new PollRound(0, Map.of(2, empty, 3, leader, 4, follower)), false);
 
@@ -54,8 +54,8 @@ final class VoteGuardTest {
     @Test
     void waitsForAVoterThatOnlyANewerLogNames() {
         VoteGuard guard = new VoteGuard(1, true);
-        LogState old = new LogState(1, new LogPosition(1, 5), true, null, List.of(Set.of(1, 2, 3)));
-        LogState current = new LogState(2, new LogPosition(2, 9), true, null, List.of(Set.of(1, 3, 4)));
+        LogState old = new LogState(1, new LogPosition(1, 5), true, null, null, List.of(Set.of(1, 2, 3)));
+        LogState current = new LogState(2, new LogPosition(2, 9), true, null, null, List.of(Set.of(1, 3, 4)));
 
         guard.recordRound(new PollRound(0, Map.of(1, old, 2, old, 3, current)), false);
 

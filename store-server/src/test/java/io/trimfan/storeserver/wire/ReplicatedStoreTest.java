@@ -82,6 +82,17 @@ class ReplicatedStoreTest extends FeatureStoreContract {
     }
 
     @Test
+    void callThatWaitsForOneShardIsNotPendingAtAnother() {
+        nodes.stopNodes(4, 5, 6);
+
+        var _ = store.writeRows(CANDIDATE, createWrites(0, 100, createGroup("tags")));
+
+        await().atMost(TestStore.TIMEOUT)
+                .until(() -> store.getPendingWriteCount(1) == 0 || store.getPendingWriteCount(0) == 0);
+        assertThat(store.getPendingWriteCount(1)).isOne();
+    }
+
+    @Test
     void scanIsASnapshotThatAnImportRestoresWithItsRevisions() {
         long[] ids = LongStream.range(0, 3000).toArray();
         long[] revisions = awaitResult(

@@ -9,6 +9,11 @@ public interface ChangeWriter extends AutoCloseable {
     /** Completes when readers can see {@code changes}. Never blocks, and throws if too much is queued. */
     CompletableFuture<Commit> submitChanges(List<RowChange> changes);
 
+    /** See {@link io.trimfan.store.FeatureStore#getPendingWriteCount}. */
+    default int getPendingWriteCount(int shard) {
+        return 0;
+    }
+
     /** Applies the queued changes, and stops. */
     @Override
     void close();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param writable whether, in the last 3 s, the node has reached its leader and applied a new log entry, and
  *     its shard has disk space for writes
  * @param voting whether the node is a voter and its vote guard lets it vote
- * @param proofAgeMs how long ago the node last had every committed change, or null if it has no proof
+ * @param proofAgeMs how long ago the node last had every acknowledged write, or null if it has no proof
  * @param detail why the node is not readable, writable or voting; otherwise empty
  * @param members the known members of every shard
  */

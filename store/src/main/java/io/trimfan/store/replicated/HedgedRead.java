@@ -1,7 +1,6 @@
 package io.trimfan.store.replicated;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -20,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * reply wins, and without one the youngest. Only the event loop may use it.
  */
 final class HedgedRead<R extends Reply> {
-    private static final long MAX_FRESH_AGE_NANOS = SECONDS.toNanos(1);
+    /** A root believes an absence for 1 s, which must last for the later requests that share this fetch. */
+    private static final long MAX_FRESH_AGE_NANOS = MILLISECONDS.toNanos(800);
 
     /** About what a request with the default deadline gives its fetch. */
     private static final long TARGET_NANOS = MILLISECONDS.toNanos(70);
@@ -29,6 +29,8 @@ final class HedgedRead<R extends Reply> {
 
     /** A linearizable fetch waits for its replica's next proof, which a hedge would not shorten. */
     private static final long LINEARIZABLE_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
+    private static final int PROGRESS_RANK_COUNT = 3;
 
     private final ConnectionPool pool;
     private final int shard;
@@ -82,7 +84,9 @@ final class HedgedRead<R extends Reply> {
                     new TrimfanException(Code.UNAVAILABLE, "no replica of feature store shard %d is reachable", shard));
         } else if (replica == null) {
             setTimer(staleReply == null ? RETRY_DELAY_NANOS : HedgePolicy.MIN_DELAY_NANOS, this::retryFailedReplicas);
-        } else if (waiting && (waitedNanos < delayNanos || (waitedNanos < TARGET_NANOS && !policy.tryAcquireHedge()))) {
+        } else if (waiting
+                && (waitedNanos < delayNanos
+                        || (waitedNanos < TARGET_NANOS && !mayBeBlocked() && !policy.tryAcquireHedge()))) {
             setTimer(
                     waitedNanos < delayNanos ? delayNanos - waitedNanos : HedgePolicy.MIN_DELAY_NANOS,
                     this::advanceRead);
@@ -94,6 +98,23 @@ final class HedgedRead<R extends Reply> {
             var _ = replica.sendRequest(request)
                     .whenComplete((reply, failure) -> acceptOutcome(replica, reply, failure));
         }
+    }
+
+    /**
+     * Whether every pending replica may lack a write that the fetch must include. After a leader's failure, such a replica
+     * answers only after the election, so the next attempt is a failover.
+     */
+    private boolean mayBeBlocked() {
+        return !pendingReplicas.isEmpty() && pendingReplicas.stream().noneMatch(this::hasMinIndex);
+    }
+
+    private boolean hasMinIndex(NodeConnection replica) {
+        return !(request instanceof Request.Fetch fetch) || replica.getAppliedIndex() >= fetch.minIndex();
+    }
+
+    /** Returns 0 for a replica that has the fetch's writes, and 1 for a voter: a majority of those has every acknowledged write. */
+    private int rankProgress(NodeConnection replica) {
+        return hasMinIndex(replica) ? 0 : replica.getStatus().voting() ? 1 : 2;
     }
 
     private void retryFailedReplicas() {
@@ -135,8 +156,10 @@ final class HedgedRead<R extends Reply> {
         NodeConnection best = null;
         int bestRank = Integer.MAX_VALUE;
         double bestCost = 0;
+        boolean mayBeBlocked = mayBeBlocked();
         for (NodeConnection replica : pool.listReplicas(shard)) {
-            int rank = rankReplica(replica, nowNanos);
+            int rank =
+                    PROGRESS_RANK_COUNT * rankReplica(replica, nowNanos) + (mayBeBlocked ? rankProgress(replica) : 0);
             double cost = Math.max(HedgePolicy.MIN_DELAY_NANOS / 2.0, (double)
                             replica.getDetector().estimateLatencyNanos(nowNanos))
                     * (1 + replica.getPendingCount())

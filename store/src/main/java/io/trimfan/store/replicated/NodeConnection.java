@@ -40,6 +40,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     private long nextRequestId;
     private @Nullable NodeStatus status;
     private long ageNanos = Long.MAX_VALUE;
+    private long appliedIndex;
     private @Nullable TrimfanException closeCause;
 
     NodeConnection(HostAndPort address, Channel channel) {
@@ -96,11 +97,16 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
             }
             case Reply.Status(NodeStatus newStatus) -> {
                 status = newStatus;
+                appliedIndex = newStatus.appliedIndex();
                 Long ageMillis = newStatus.proofAgeMs();
                 ageNanos = ageMillis == null ? Long.MAX_VALUE : MILLISECONDS.toNanos(ageMillis);
             }
-            case Reply.Rows rows -> ageNanos = rows.ageNanos();
-            case Reply.Changes changes when changes.complete() -> ageNanos = changes.ageNanos();
+            case Reply.Rows rows -> {
+                ageNanos = rows.ageNanos();
+                appliedIndex = rows.index();
+            }
+            // The feed's proofs need a leader, so during an election they are older than those of the rows.
+            case Reply.Changes changes when changes.complete() -> ageNanos = Math.min(ageNanos, changes.ageNanos());
             default -> {}
         }
         call.reply().complete(reply);
@@ -135,6 +141,11 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     /** Returns the age that the replica last reported, or {@link Long#MAX_VALUE} if it could not be read then. */
     long getAgeNanos() {
         return ageNanos;
+    }
+
+    /** Returns the index that the replica last reported. */
+    long getAppliedIndex() {
+        return appliedIndex;
     }
 
     /** Returns null while the connection is open. */

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -35,11 +36,13 @@ final class ReplicatedWriter implements ChangeWriter {
     private final LayoutCache layouts;
     private final List<ShardWriter> writers = new ArrayList<>();
     private final List<WriteQueue> queues = new ArrayList<>();
+    private final AtomicIntegerArray pendingWriteCounts;
 
     ReplicatedWriter(NodeConnector connector, ConnectionPool pool, List<ShardClient> shards, LayoutCache layouts) {
         this.connector = connector;
         this.pool = pool;
         this.layouts = layouts;
+        pendingWriteCounts = new AtomicIntegerArray(shards.size());
         for (ShardClient shard : shards) {
             ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
             Map<GroupLayout, Long> storedLayouts = new HashMap<>();
@@ -62,10 +65,7 @@ final class ReplicatedWriter implements ChangeWriter {
             // An empty call waits for all earlier ones, as in the other backends.
             if (!indexes.isEmpty() || changes.isEmpty()) {
                 outcomes = outcomes.thenCombine(
-                        queues.get(shard)
-                                .submitChanges(
-                                        indexes.stream().map(changes::get).toList()),
-                        (all, commit) -> {
+                        submitToShard(shard, indexes.stream().map(changes::get).toList()), (all, commit) -> {
                             for (int position = 0; position < indexes.size(); position++) {
                                 all[indexes.get(position)] = commit.outcomes().get(position);
                             }
@@ -74,6 +74,17 @@ final class ReplicatedWriter implements ChangeWriter {
             }
         }
         return outcomes.thenApply(all -> new Commit(List.of(all), completedFuture(true)));
+    }
+
+    private CompletableFuture<Commit> submitToShard(int shard, List<RowChange> changes) {
+        CompletableFuture<Commit> commit = queues.get(shard).submitChanges(changes);
+        pendingWriteCounts.incrementAndGet(shard);
+        return commit.whenComplete((_, _) -> pendingWriteCounts.decrementAndGet(shard));
+    }
+
+    @Override
+    public int getPendingWriteCount(int shard) {
+        return pendingWriteCounts.get(shard);
     }
 
     /** Another kind of store may hold a larger entity from an earlier release, but a node could not send it. */
