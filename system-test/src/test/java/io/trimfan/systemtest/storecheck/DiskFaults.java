@@ -1,7 +1,9 @@
 package io.trimfan.systemtest.storecheck;
 
+import io.trimfan.systemtest.blackbox.Threads;
 import io.trimfan.systemtest.storecheck.Disk.Damage;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
+import java.time.Duration;
 import java.util.List;
 
 /** Old, empty, damaged and full disks, on one node at a time. */
@@ -33,13 +35,46 @@ final class DiskFaults {
         StoreNode node = context.drawNode();
         context.injectFault(Severity.SINGLE, context.describeNode(node), () -> {
             node.process().kill();
-            for (int remaining = context.random().nextInt(1, 4); remaining > 0; remaining--) {
-                Damage damage = context.drawElement(List.of(Damage.values()));
-                context.printStep("%s of %s on %s"
-                        .formatted(
-                                damage,
-                                node.disk().damageFile(damage, context.random().split()),
-                                node));
+            damageFiles(context, node);
+        });
+    }
+
+    /** Ends with a restart, which verifies every file, so that no damage is left to coincide with a later fault. */
+    static void damageRunningNode(FaultContext context) {
+        StoreNode node = context.drawNode();
+        context.injectFault(Severity.SINGLE, context.describeNode(node), () -> {
+            // The pause keeps the node from deleting the chosen file.
+            node.process().setPaused(true);
+            context.sleepBetween(0.05, 0.1);
+            damageFiles(context, node);
+            node.process().setPaused(false);
+            context.sleepBetween(5, 9);
+            node.process().kill();
+        });
+    }
+
+    private static void damageFiles(FaultContext context, StoreNode node) {
+        for (int remaining = context.random().nextInt(1, 4); remaining > 0; remaining--) {
+            Damage damage = context.drawElement(List.of(Damage.values()));
+            context.printStep("%s of %s on %s"
+                    .formatted(
+                            damage,
+                            node.disk().damageFile(damage, context.random().split()),
+                            node));
+        }
+    }
+
+    /** Kills a node with an empty disk around the time that it receives the leader's snapshot or log, twice. */
+    static void interruptCopy(FaultContext context) {
+        StoreNode node = context.drawNode();
+        context.injectFault(Severity.SINGLE, context.describeNode(node), () -> {
+            node.process().kill();
+            node.disk().eraseData();
+            for (int round = 0; round < 2; round++) {
+                node.process().start();
+                Threads.waitUntil(() -> node.readStatus().path("leader_id").isInt(), Duration.ofSeconds(60));
+                context.sleepBetween(0, 0.3);
+                node.process().kill();
             }
         });
     }

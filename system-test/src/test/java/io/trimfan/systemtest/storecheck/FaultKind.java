@@ -24,6 +24,8 @@ enum FaultKind {
     OLD_DISK(6),
     EMPTY_DISK(6),
     DAMAGED_DISK(8),
+    DAMAGE_WHILE_RUNNING(6),
+    KILL_DURING_COPY(6),
     FULL_DISK(4),
     OLD_DISK_ELECTION(8),
     REPLACE_VOTER(4),
@@ -67,6 +69,8 @@ enum FaultKind {
             case OLD_DISK -> DiskFaults.restoreOldDisk(context);
             case EMPTY_DISK -> DiskFaults.eraseDisk(context);
             case DAMAGED_DISK -> DiskFaults.damageDisk(context);
+            case DAMAGE_WHILE_RUNNING -> DiskFaults.damageRunningNode(context);
+            case KILL_DURING_COPY -> DiskFaults.interruptCopy(context);
             case FULL_DISK -> DiskFaults.fillDisk(context);
             case OLD_DISK_ELECTION -> DiskFaults.forceElectionWithOldDisk(context);
             case REPLACE_VOTER -> IdentityFaults.replaceVoter(context);
