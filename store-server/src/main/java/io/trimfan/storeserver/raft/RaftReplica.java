@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -76,6 +77,7 @@ public final class RaftReplica implements AutoCloseable {
     private final Membership membership;
     private final SnapshotScheduler snapshots;
     private final LeaderHandover handover;
+    private final Executor evictionExecutor = Tasks.createSingleFlight("evict log segments");
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private volatile @Nullable Long overrideNanos;
 
@@ -221,6 +223,7 @@ public final class RaftReplica implements AutoCloseable {
         handover.checkFitness(proofs.getAppliedIndex(), monitor.listOtherVoterStates());
         membership.removeUnresponsiveListeners();
         snapshots.takeSnapshotIfDue();
+        evictionExecutor.execute(() -> RatisInternals.evictSegments(division.getRaftLog()));
     }
 
     /** Returns null between the deletion of the log for a received snapshot and the loading of that snapshot. */

@@ -75,7 +75,9 @@ final class RatisServers {
                 .build();
         try {
             server.start();
-            return server.getDivision(groupId);
+            RaftServer.Division division = server.getDivision(groupId);
+            RatisInternals.stopEvictionThread(division.getRaftLog());
+            return division;
         } catch (IOException | RuntimeException e) {
             stopServer(server, stateMachine);
             throw e;
