@@ -5,12 +5,14 @@ and the rewrites of 802 evicted rows were skipped.
 
 **Cause.** They are two keys. A row without its metadata has no expiry, and metadata without its row still rejects older events.
 
-**Fix.** On a server that evicts, both keys of an entity get a time to live. That of the row ends a second after the entity's next expiry, so the server
+**Fix.** With an `allkeys-*` policy, both keys of an entity get a time to live. That of the row ends a second after the entity's next expiry, so the server
 removes it if no sweep has rewritten it. It also marks a key as one of two: a write first deletes such a key if the other is missing.
 
 **Rejected.** One key per entity, which earlier releases could not read.
 
+A first version also required `maxmemory`, and failed the tester's script, which sets that after its writes.
+
 **Test.** `ValkeyEvictionTest`.
 
-**Cost.** On such a server, a group that expires while no root runs takes its entity's other groups with it. Rows from before the fix have no mark until they
-are written again.
+**Cost.** On such a server, an expired group that no root removes within a second takes its entity's other groups with it. Rows from before the fix or
+the policy have no mark until they are written again.
