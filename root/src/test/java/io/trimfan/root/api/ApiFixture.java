@@ -52,7 +52,15 @@ public final class ApiFixture implements AutoCloseable {
 
     ApiFixture(
             Path directory, Credentials credentials, @Nullable TraceExporter traces, @Nullable FeatureLog featureLog) {
-        store = FeatureStore.open("sqlite:" + directory.resolve("features.db"));
+        this(FeatureStore.open("sqlite:" + directory.resolve("features.db")), credentials, traces, featureLog);
+    }
+
+    ApiFixture(
+            FeatureStore store,
+            Credentials credentials,
+            @Nullable TraceExporter traces,
+            @Nullable FeatureLog featureLog) {
+        this.store = store;
         server = ApiServer.start(
                 HostAndPort.fromParts("127.0.0.1", 0),
                 CongestionControl.SYSTEM,

@@ -3,6 +3,8 @@ package io.trimfan.root.api.call;
 import com.linecorp.armeria.common.HttpData;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.root.scoring.ScoringService;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
@@ -20,11 +22,12 @@ public final class FeatureWriteHandler {
 
     private final ScoringService service;
     private final FeatureStore store;
-    private final Semaphore permits = new Semaphore(ApiLimits.MAX_CONCURRENT_WRITES);
+    private final Semaphore permits;
 
     public FeatureWriteHandler(ScoringService service, FeatureStore store) {
         this.service = service;
         this.store = store;
+        permits = new Semaphore(ApiLimits.MAX_CONCURRENT_WRITES * store.getShardCount());
     }
 
     public Admission admitWrite(ApiCodec codec, WriteBatch.Mode mode) {
@@ -64,6 +67,7 @@ public final class FeatureWriteHandler {
                     "the catalog's default TTL may have changed, because neither this root nor its leaves reach the registry; set ttl_s, or retry on another root");
         }
         long[] ids = batch.events().stream().mapToLong(EntityEvent::id).toArray();
+        checkShardLimits(batch.scope(), ids);
         PendingWrite write = store.submitRows(batch.scope(), batch.events());
         // A failed batch keeps the cached rows, which an outage needs. The change feed reports any part that was
         // applied.
@@ -71,5 +75,16 @@ public final class FeatureWriteHandler {
             service.invalidateRows(batch.scope(), ids);
             return new BatchResult(batch, write, outcomes);
         });
+    }
+
+    /** Keeps the calls that wait for a stalled shard from taking the permits of the others. */
+    private void checkShardLimits(Scope scope, long[] ids) {
+        for (long id : ids) {
+            int shard = new EntityKey(scope, id).computeShard(store.getShardCount());
+            if (store.getPendingWriteCount(shard) >= ApiLimits.MAX_CONCURRENT_WRITES) {
+                throw new TrimfanException(
+                        Code.RESOURCE_EXHAUSTED, "feature store shard %d: %s", shard, OVERLOADED.message());
+            }
+        }
     }
 }

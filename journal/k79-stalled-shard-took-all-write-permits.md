@@ -1,0 +1,13 @@
+# K79: one shard's election refused writes to the others
+
+**Found.** An independent tester (a model) of the cluster under faults sent 600 writes per second through one root, and killed one of two leaders. Up to 171 writes to the
+healthy shard got 429.
+
+**Cause.** A root had 256 permits for the writes to all shards, and the calls that waited for the election took them.
+
+**Fix.** The store counts the calls that wait for each shard, and a root refuses a call if one of its shards has 256. A semaphore per shard would not do: a call
+to both shards would hold the healthy one's permit until the stalled one answers.
+
+**Tests.** `StalledShardWriteTest`, and `ReplicatedStoreTest.callThatWaitsForOneShardIsNotPendingAtAnother`.
+
+**Cost.** A root can have 256 writes in progress per shard. Their bodies still share 64 MiB, so waiting calls that average over 256 KiB can exhaust that.
