@@ -9,6 +9,7 @@ import io.trimfan.systemtest.blackbox.Call;
 import io.trimfan.systemtest.storecheck.StoreHistory.Change;
 import io.trimfan.systemtest.storecheck.StoreHistory.Exchange;
 import io.trimfan.systemtest.storecheck.StoreHistory.FaultWindow;
+import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import io.trimfan.systemtest.storecheck.StorePromise.Violation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,7 +45,7 @@ final class AvailabilityCheck {
         Map<Boolean, List<Read>> failuresByAbsence = reads.stream()
                 .filter(read -> read.stamp() == Read.FAILED && !read.exchange().audit() && !isExcused(read))
                 .sorted(Comparator.comparingLong(read -> read.getCall().startNanos()))
-                .collect(partitioningBy(read -> readCheck.mayLackGroup(read) && !isHealthy(read.getCall())));
+                .collect(partitioningBy(read -> readCheck.mayLackGroup(read) && lacksMajority(read)));
         failedReads = failuresByAbsence.get(false);
         unprovenAbsences = failuresByAbsence.get(true);
         stalls = history.changes().stream()
@@ -64,7 +65,7 @@ final class AvailabilityCheck {
         if (!failedReads.isEmpty()) {
             violations.add(new Violation(
                     StorePromise.READS_CONTINUE,
-                    "%d requests lacked a row that exists. First: %s. Last: %s"
+                    "%d requests had a failed fetch. First: %s. Last: %s"
                             .formatted(
                                     countRequests(failedReads.stream()),
                                     describeFailure(failedReads.getFirst()),
@@ -151,8 +152,13 @@ final class AvailabilityCheck {
         return reads.map(Read::getCall).distinct().count();
     }
 
-    private boolean isHealthy(Call call) {
-        return history.isHealthy(call.root(), call.startNanos(), call.endNanos());
+    /** Only a majority of a shard's voters can prove an absence. */
+    private boolean lacksMajority(Read read) {
+        Call call = read.getCall();
+        return history.faults().stream()
+                .anyMatch(fault -> fault.severity() == Severity.MAJORITY
+                        && fault.target() == read.register().computeShard(history.shardCount())
+                        && fault.overlaps(call.startNanos(), call.endNanos()));
     }
 
     private boolean isExcused(Read read) {

@@ -182,9 +182,10 @@ class HistoryReportTest {
     }
 
     @Test
-    void absenceMayBeUnprovenOnlyDuringAFault() {
+    void absenceMayBeUnprovenOnlyWithoutAMajority() {
         addChange(ABSENT, 2, 3, 200);
-        addFault(Severity.SINGLE, 10, 20);
+        addFault(Severity.MAJORITY, 10, 20);
+        addFault(Severity.SINGLE, 22, 25);
         addResponse("r1", 15, formatUnscored("FETCH_FAILED"), null, false);
         assertThat(findBrokenPromises()).isEmpty();
         addResponse("r1", 23, formatUnscored("FETCH_FAILED"), null, false);

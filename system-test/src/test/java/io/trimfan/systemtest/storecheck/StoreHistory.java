@@ -51,7 +51,7 @@ record StoreHistory(int shardCount, Queue<Change> changes, Queue<Exchange> excha
     enum Severity {
         /** One node, or a planned change: no read fails, and writes resume within 3 s. */
         SINGLE,
-        /** A shard has no majority, but a replica is reachable: its writes may fail, and its reads may not. */
+        /** A shard has no majority, but a replica is reachable: its writes may fail, and its reads of stored rows may not. */
         MAJORITY,
         /** Several nodes of one shard: its reads and writes may fail. */
         SHARD,
