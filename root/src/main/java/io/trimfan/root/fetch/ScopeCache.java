@@ -61,14 +61,12 @@ final class ScopeCache {
         for (int index = 0; index < ids.length; index++) {
             long id = ids[index];
             CacheEntry entry = entries[index];
-            if (entry == null
-                    || entry.isExpired(nowNanos)
-                    || hasStaleRequiredGroup(entry.row(), requiredGroups)
-                    || rowsLackingValues.get(index)) {
+            if (entry == null || entry.isExpired(nowNanos) || rowsLackingValues.get(index)) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
                 continue;
             }
-            // A row that lacks a group still serves the other partitions if its refetch fails.
+            // A row that lacks a group, or has skipped its change, still serves the other partitions if its refetch
+            // fails.
             Row row = entry.row();
             lookup.setCachedRow(index, row);
             // Most rows have the same shape, so the names of their groups are compared once.
@@ -78,9 +76,13 @@ final class ScopeCache {
                 completeRow = row;
             }
             boolean hasStaleGroups = row != null && !row.getStaleGroups().isEmpty();
-            if (!complete && !groups.isRecent(entry.currentNanos(), nowNanos)) {
+            boolean needsStaleGroups = hasStaleGroups && demand.needsEveryGroup();
+            // A failed miss would withhold the cold-start rows of an incomplete row whose absences are still recent.
+            if (hasStaleRequiredGroup(row, requiredGroups)
+                    || (complete && needsStaleGroups)
+                    || (!complete && !groups.isRecent(entry.currentNanos(), nowNanos))) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
-            } else if (entry.isOverdue(nowNanos) || (hasStaleGroups && demand.needsEveryGroup())) {
+            } else if (entry.isOverdue(nowNanos) || needsStaleGroups) {
                 lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch));
             } else if (entry.state() == State.CHANGED) {
                 refreshQueue.addUsedRow(id);

@@ -94,7 +94,8 @@ class RowCacheTransitionTest {
 
         FetchedRows rows = lookUpRows(ValueDemand.EVERY_GROUP, "a");
 
-        assertThat(rows.failedIndexes().isEmpty()).isTrue();
+        assertThat(rows.rows()).doesNotContainNull();
+        assertThat(rows.failedIndexes().cardinality()).isEqualTo(IDS.length);
         assertThat(rows.hasStaleGroups()).isTrue();
     }
 
@@ -106,6 +107,7 @@ class RowCacheTransitionTest {
         FetchedRows rows = lookUpRows(ValueDemand.ALWAYS, "a", "b");
 
         assertThat(rows.failedIndexes().cardinality()).isEqualTo(IDS.length);
+        assertThat(rows.rows()).as("rows for the models that read only group a").doesNotContainNull();
     }
 
     @Test
@@ -115,7 +117,9 @@ class RowCacheTransitionTest {
         available = false;
 
         assertThat(lookUpRows(ValueDemand.ALWAYS).getRevision(0)).isEqualTo(2);
-        assertThat(lookUpRows(ValueDemand.ALWAYS, "a").rows()).containsOnlyNulls();
+        FetchedRows rows = lookUpRows(ValueDemand.ALWAYS, "a");
+        assertThat(rows.failedIndexes().cardinality()).isEqualTo(IDS.length);
+        assertThat(rows.rows()).allMatch(row -> row.getStaleGroups().contains("a"));
     }
 
     @Test

@@ -150,6 +150,24 @@ class BackfillTest {
         assertThat(cluster.results).allMatch(CheckedRequest::isComplete);
     }
 
+    @Test
+    void readerOfASkippedGroupFailsOnlyItsOwnPartitionWhileTheStoreIsDown() {
+        cluster.store.backfillGroup(group);
+        cluster.events.advanceMillis(500);
+        cluster.store.available = false;
+        cluster.registry.promoteCanary("share");
+        cluster.registry.startCanary("share", cluster.registry.publishVersion("share", _ -> true), 100);
+        cluster.events.advanceMillis(2000);
+
+        assertThat(cluster.runTraffic(1000)).isNotEmpty().allSatisfy(result -> {
+            assertThat(result.missingPartitions()).isEmpty();
+            assertThat(result.results())
+                    .allSatisfy(partition -> assertThat(partition.unscored().isEmpty())
+                            .as("whether %s scored every candidate", partition.partition())
+                            .isEqualTo(!partition.partition().equals("p2")));
+        });
+    }
+
     /** Moves partition p2 to a version that reads the group, and returns that version. */
     private String deployReader() {
         cluster.registry.promoteCanary("share");

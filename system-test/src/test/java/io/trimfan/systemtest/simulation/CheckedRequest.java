@@ -122,14 +122,6 @@ final class CheckedRequest {
         }
         for (int index = 0; query.keepsValues() && index < query.candidateIds().length; index++) {
             Map<String, FeatureValue> expectedValues = collectValues(result.snapshot(), index);
-            Row row = result.snapshot().candidates().rows()[index];
-            if (row != null && cluster.store.hasFailedFetch) {
-                // The inputs then omit the changed groups that no model reads.
-                Catalog catalog = cluster.registry.getState().catalog();
-                row.getStaleGroups().stream()
-                        .flatMap(group -> catalog.findGroup(Scope.CANDIDATE, group).features().stream())
-                        .forEach(feature -> expectedValues.remove(feature.name()));
-            }
             assertThat(result.snapshot().toValues(index)).isEqualTo(expectedValues);
         }
     }
@@ -188,6 +180,14 @@ final class CheckedRequest {
                 Scope.CANDIDATE,
                 query.candidateIds()[index],
                 snapshot.candidates().getRevision(index)));
+        Row row = snapshot.candidates().rows()[index];
+        if (row != null && snapshot.candidates().failedIndexes().get(index)) {
+            // Only the store has the values of the changes that the cached row has skipped.
+            Catalog catalog = cluster.registry.getState().catalog();
+            row.getStaleGroups().stream()
+                    .flatMap(group -> catalog.findGroup(Scope.CANDIDATE, group).features().stream())
+                    .forEach(feature -> values.remove(feature.name()));
+        }
         inlineValues.forEach((feature, column) ->
                 values.put(feature.name(), column.get(feature.scope().isPerCandidate() ? index : 0)));
         return values;
