@@ -8,8 +8,6 @@
 Collection cannot take it a second time. A lock against collection was rejected, because an earlier release's `gc` would ignore it, and a scheduled
 one would fail. Checking in the last transaction and retrying could be starved by repeated collections.
 
-The same race made `admin backup` fail when an artifact vanished after the index was read. The backup now starts again.
-
-**Tests.** `RecoveryAdminTest.garbageCollectionAtEveryWriteOfRestoreKeepsVersionsInUse` and `backupSurvivesGarbageCollection`.
+**Test.** `RecoveryAdminTest.garbageCollectionAtEveryWriteOfRestoreKeepsVersionsInUse`.
 
 **Cost.** None without the race.

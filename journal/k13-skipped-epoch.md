@@ -17,6 +17,5 @@ offline at the wrong address. And `admin deregister-leaf` could delete the addre
 **Tests.** `RecoveryAdminTest.oldDiskSupersedesWhatNodesRemember`, `RegistryFaultTest.leaderStartsNewEpochWithoutMemberThatSuspectedLoss`,
 `NodeRegistrationTest.leafRegistersAgainAfterDelayedRegistrationOfPredecessor` and `leafThatReturnsDuringItsDeregistrationIsKept`.
 
-**Cost.** Each election rewrites the topology and every deployment, and each node reads its view again. An epoch is at least the time in milliseconds,
-so a member whose clock is ahead now raises it at any election. If that epoch is then lost with every disk, nodes that are still running ignore the
-restored registry until they restart or an election follows after that time.
+**Cost.** Each election rewrites the topology and every deployment, and each node reads its view again. A member whose clock is ahead now raises the epoch at
+any election, which [K110](k110-epoch-from-slow-clock.md) makes harmless.

@@ -12,13 +12,17 @@ import io.trimfan.node.AdminServer;
 import io.trimfan.node.Metrics;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.RecoveryAdmin;
+import io.trimfan.registry.storage.EpochReports;
 import io.trimfan.registry.storage.RegistryPaths;
 import io.trimfan.registry.storage.Transaction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
@@ -32,8 +36,12 @@ import org.slf4j.LoggerFactory;
 public final class RegistryServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RegistryServer.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration READY_POLL_INTERVAL = Duration.ofMillis(200);
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
     private static final int PURGE_INTERVAL_HOURS = 1;
+
+    /** A change of either part may call for a new epoch. */
+    private record EpochTrigger(long leaderEpoch, Set<String> reports) {}
 
     private final RegistryOptions options;
     private final QuorumOverride override;
@@ -55,8 +63,11 @@ public final class RegistryServer implements AutoCloseable {
         adminServer = AdminServer.start(
                 options.host(), options.getMember(options.id()).adminPort(), createMetrics(peer), this::isReady);
 
+        // As it starts, ZooKeeper replaces the process's handler with one that only logs.
+        Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
         Thread.ofPlatform().name("registry-peer").start(() -> runPeer(config));
         CompletableFuture.anyOf(peer.getStartFuture(), termination).join();
+        Thread.setDefaultUncaughtExceptionHandler(handler);
         adminServer.addEndpoint(
                 StatusExchange.PATH, nonce -> statusExchange.createResponse(peer.getMemberStatus(), nonce));
         snapshotPurger = new DatadirCleanupManager(
@@ -111,19 +122,19 @@ public final class RegistryServer implements AutoCloseable {
      */
     private void runInitializer() {
         try {
-            long initializedLeaderEpoch = -1;
+            EpochTrigger handledTrigger = null;
             while (true) {
                 if (peer.isServing()) {
-                    long leaderEpoch = peer.getCurrentEpoch();
-                    if (leaderEpoch == initializedLeaderEpoch || tryInitializeCluster(leaderEpoch)) {
-                        initializedLeaderEpoch = leaderEpoch;
+                    EpochTrigger trigger = new EpochTrigger(peer.getCurrentEpoch(), listEpochReports());
+                    if (trigger.equals(handledTrigger) || tryInitializeCluster(trigger.leaderEpoch())) {
+                        handledTrigger = trigger;
                         isInitialized = true;
                         if (peer.isServing()) {
                             override.deleteFile();
                         }
                     }
                 }
-                Thread.sleep(POLL_INTERVAL);
+                Thread.sleep(isInitialized ? READY_POLL_INTERVAL : POLL_INTERVAL);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -131,6 +142,19 @@ public final class RegistryServer implements AutoCloseable {
             if (!isClosed) {
                 reportFailure(e);
             }
+        }
+    }
+
+    private Set<String> listEpochReports() {
+        ZooKeeperServer server = peer.getActiveServer();
+        try {
+            return server == null
+                    ? Set.of()
+                    : server.getZKDatabase().getChildren(RegistryPaths.LEAVES, null, null).stream()
+                            .filter(EpochReports::isReport)
+                            .collect(Collectors.toSet());
+        } catch (KeeperException.NoNodeException _) {
+            return Set.of();
         }
     }
 

@@ -68,6 +68,32 @@ class NodeRegistrationTest {
     }
 
     @Test
+    void drainingLeafLeavesItsSuccessorRegistered() {
+        RegistryClient predecessor = REGISTRY.connectClient();
+        predecessor.registerLeaf(createLeaf("p0-0", 99, "1"));
+        await().until(() -> admin.listLeaves().size() == 1);
+        registerLeaf(REGISTRY.connectClient());
+
+        predecessor.registerLeaf(createLeaf("p0-0", 99, "2"));
+        await().during(Duration.ofSeconds(1)).until(() -> admin.listLeaves().equals(REGISTERED));
+        predecessor.close();
+
+        assertThat(admin.listLeaves()).isEqualTo(REGISTERED);
+    }
+
+    @Test
+    void nodesRegisterAgainAfterTreeIsDeletedUnderTheirSessions() {
+        registerLeaf(REGISTRY.connectClient());
+        REGISTRY.connectClient().registerRoot(new RootRecord("r0", "127.0.0.1:9"));
+        await().until(() -> admin.listRoots().size() == 1);
+
+        TestRegistry.deleteTree(client);
+        admin.addPartitions(List.of("p0"));
+
+        await().until(() -> admin.listRoots().size() == 1 && admin.listLeaves().equals(REGISTERED));
+    }
+
+    @Test
     void leafThatReturnsDuringItsDeregistrationIsKept() throws IOException {
         RegistryClient predecessor = REGISTRY.connectClient();
         registerLeaf(predecessor);

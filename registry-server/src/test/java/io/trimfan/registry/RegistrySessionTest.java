@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.node.Credentials;
@@ -18,11 +19,13 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistrySessionTest {
     @RegisterExtension
@@ -102,6 +105,19 @@ class RegistrySessionTest {
                 assertThatThrownBy(() -> connection.getInputStream().readAllBytes())
                         .isInstanceOf(SocketTimeoutException.class);
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail("K99: a command tries unresponsive members one at a time, for 3.3 s each")
+    void commandFailsInAbout7SecondsIfEveryMemberIsUnresponsive() throws IOException {
+        try (ServerSocket member = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                RegistryClient client = RegistryClient.connect(
+                        String.join(",", Collections.nCopies(3, "127.0.0.1:" + member.getLocalPort())),
+                        Credentials.NONE)) {
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            assertThatThrownBy(() -> new RolloutAdmin(client).listDeployments()).hasMessageContaining("is unavailable");
+            assertThat(stopwatch.elapsed()).isLessThan(Duration.ofSeconds(8));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.trimfan.registry;
 
+import static io.trimfan.node.PortAllocator.reservePortUntilExit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
@@ -19,12 +20,12 @@ import io.trimfan.registry.admin.CatalogAdmin;
 import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
+import io.trimfan.registry.storage.RegistryPaths;
+import io.trimfan.registry.storage.Znodes;
 import io.trimfan.registryserver.MemberAddress;
 import io.trimfan.registryserver.RegistryOptions;
 import io.trimfan.registryserver.RegistryServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +37,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.zookeeper.Op;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -80,6 +82,21 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
                 .mapToObj(index -> CompletableFuture.runAsync(() -> action.accept(index), Thread::startVirtualThread))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    /** Deletes the cluster, as an operator of a shared ensemble does before a restore. Sessions survive. */
+    public static void deleteTree(RegistryClient client) {
+        client.getSession().runOperation(znodes -> {
+            znodes.applyOperations(
+                    prepareTreeDeletion(znodes, RegistryPaths.BASE).toList());
+            return true;
+        });
+    }
+
+    private static Stream<Op> prepareTreeDeletion(Znodes znodes, String path) {
+        return Stream.concat(
+                znodes.listChildren(path).stream().flatMap(child -> prepareTreeDeletion(znodes, path + "/" + child)),
+                Stream.of(Op.delete(path, Znodes.ANY_VERSION)));
     }
 
     public RegistryClient connectClient() {
@@ -140,20 +157,15 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
     public void beforeAll(ExtensionContext context) throws IOException {
         Awaitility.setDefaultTimeout(Duration.ofSeconds(60));
         Awaitility.setDefaultPollInterval(Duration.ofMillis(20));
-        try (ServerSocket client = reservePort();
-                ServerSocket quorum = reservePort();
-                ServerSocket election = reservePort();
-                ServerSocket admin = reservePort()) {
-            MemberAddress member = new MemberAddress(
-                    "127.0.0.1", quorum.getLocalPort(), election.getLocalPort(), admin.getLocalPort());
-            options = new RegistryOptions(
-                    1,
-                    Files.createTempDirectory("registry"),
-                    "127.0.0.1",
-                    client.getLocalPort(),
-                    List.of(member),
-                    Credentials.NONE);
-        }
+        MemberAddress member =
+                new MemberAddress("127.0.0.1", reservePortUntilExit(), reservePortUntilExit(), reservePortUntilExit());
+        options = new RegistryOptions(
+                1,
+                Files.createTempDirectory("registry"),
+                "127.0.0.1",
+                reservePortUntilExit(),
+                List.of(member),
+                Credentials.NONE);
         startServer();
     }
 
@@ -168,9 +180,5 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
     public void afterAll(ExtensionContext context) throws IOException {
         stopServer();
         deleteData();
-    }
-
-    private static ServerSocket reservePort() throws IOException {
-        return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     }
 }

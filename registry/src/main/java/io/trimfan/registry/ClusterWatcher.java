@@ -2,13 +2,16 @@ package io.trimfan.registry;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Comparators;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.registry.storage.EpochReports;
 import io.trimfan.registry.storage.RecordReader;
 import io.trimfan.registry.storage.RegistryPaths;
 import io.trimfan.registry.storage.RegistrySession;
@@ -44,6 +47,7 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
 
     // Only the task's thread accesses these.
     private final Map<String, Object> valueByPath = new HashMap<>();
+    private final Map<String, Revision> highestRevisionByPath = new HashMap<>();
     private long sessionId = -1;
 
     /** A null {@code partition} selects a root's view; otherwise the view is that of the partition's leaves. */
@@ -106,7 +110,7 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
         RecordReader reader = new RecordReader(znodes.withWatcher(this));
         String clusterId = (String) valueByPath.computeIfAbsent(
                 RegistryPaths.CLUSTER, _ -> reader.getCluster().clusterId());
-        checkClusterId(clusterId);
+        checkClusterId(znodes, clusterId);
         Topology topology = getValue(RegistryPaths.TOPOLOGY, Topology.class, reader::getTopology);
         Map<String, Deployment> deployments = new HashMap<>();
         topology.modelByPartition().forEach((assignedPartition, model) -> {
@@ -120,6 +124,9 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
                                 () -> reader.getDeployment(model).withoutHistory()));
             }
         });
+        checkRevision(znodes, clusterId, RegistryPaths.TOPOLOGY, topology.revision());
+        deployments.forEach((model, deployment) ->
+                checkRevision(znodes, clusterId, RegistryPaths.toDeploymentPath(model), deployment.revision()));
         if (partition != null) {
             return new ClusterState(clusterId, Catalog.EMPTY, topology, deployments, List.of());
         }
@@ -129,11 +136,22 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
         return new ClusterState(clusterId, catalog, topology, deployments, endpoints.leaves());
     }
 
+    /** Nodes ignore a revision below one that they have seen, so the registry must start an epoch above that. */
+    private void checkRevision(Znodes znodes, String clusterId, String path, Revision revision) {
+        Revision highest = highestRevisionByPath.merge(path, revision, Comparators::max);
+        if (highest.isAfter(revision)) {
+            EpochReports.createReport(znodes, clusterId, highest.epoch());
+        }
+    }
+
     /** A registry that has lost every disk starts a new, empty cluster, which must not undeploy the running one. */
-    private void checkClusterId(String clusterId) {
+    private void checkClusterId(Znodes znodes, String clusterId) {
         ClusterState state = deliveredState;
         if (state != null && !state.clusterId().equals(clusterId)) {
             isSynchronized = false;
+            // This lets a restore supersede the node's state at once.
+            EpochReports.createReport(
+                    znodes, state.clusterId(), state.topology().revision().epoch());
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION,
                     "the registry holds cluster %s, but this node belongs to %s; restore a backup or restart the node",

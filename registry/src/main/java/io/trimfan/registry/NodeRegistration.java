@@ -1,5 +1,7 @@
 package io.trimfan.registry;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.registry.storage.RecordCodec;
@@ -10,7 +12,7 @@ import io.trimfan.registry.storage.Znodes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.Watcher;
@@ -23,14 +25,18 @@ final class NodeRegistration implements AutoCloseable {
     private record Entry(
             String path, Object record, @Nullable LeafEndpoint endpoint) {}
 
+    /** Lets a recursive deletion of the chroot finish, which a record that reappears at once would fail. */
+    private static final long REPAIR_DELAY_MILLIS = 2000;
+
     private final RegistrySession session;
     private final RetryingTask task = new RetryingTask("registry-registration", this::storeLatestEntry);
-    private final Watcher recordWatcher = _ -> task.requestRun();
+    private final Watcher recordWatcher =
+            _ -> CompletableFuture.delayedExecutor(REPAIR_DELAY_MILLIS, MILLISECONDS, Runnable::run)
+                    .execute(task::requestRun);
 
-    /** Only an update or a connection replaces another session's record, so that two nodes with one ID do not alternate. */
-    private final AtomicLong claimCount = new AtomicLong();
+    /** The session that last stored the record, or 0 before the first. Only the task's thread accesses it. */
+    private long ownerSessionId;
 
-    private long storedClaimCount;
     private volatile @Nullable Entry latestEntry;
     private volatile boolean mayBeRegistered;
 
@@ -38,7 +44,7 @@ final class NodeRegistration implements AutoCloseable {
         this.session = session;
         session.addConnectionListener(isConnected -> {
             if (isConnected) {
-                claimRecord();
+                task.requestRun();
             }
         });
     }
@@ -46,33 +52,30 @@ final class NodeRegistration implements AutoCloseable {
     /** Stores {@code record} at the ephemeral {@code path}, and a leaf's {@code endpoint} persistently. */
     void updateRecord(String path, Object record, @Nullable LeafEndpoint endpoint) {
         latestEntry = new Entry(path, record, endpoint);
-        claimRecord();
-    }
-
-    private void claimRecord() {
-        claimCount.incrementAndGet();
         task.requestRun();
     }
 
     private void storeLatestEntry() {
-        long currentClaimCount = claimCount.get();
         Entry entry = latestEntry;
         if (entry != null) {
-            session.runOperation(znodes -> storeEntry(znodes, entry, currentClaimCount != storedClaimCount));
-            storedClaimCount = currentClaimCount;
+            session.runOperation(znodes -> storeEntry(znodes, entry));
         }
     }
 
     /** Compares with what is stored, since a registry that loses changes can keep the session. Returns whether it wrote. */
-    private boolean storeEntry(Znodes znodes, Entry entry, boolean mayReplace) {
-        Stat stat = znodes.withWatcher(recordWatcher).findStat(entry.path());
+    private boolean storeEntry(Znodes znodes, Entry entry) {
+        Znodes watched = znodes.withWatcher(recordWatcher);
+        Stat stat = watched.findStat(entry.path());
         mayBeRegistered = true;
         boolean isOwner = stat != null && stat.getEphemeralOwner() == znodes.getSessionId();
-        if (stat != null && !isOwner && !mayReplace) {
+        if (isOwner) {
+            ownerSessionId = znodes.getSessionId();
+        } else if (stat != null && ownerSessionId != 0 && stat.getEphemeralOwner() != ownerSessionId) {
+            // A successor has taken over the ID. This node registers again if that record disappears.
             return false;
         }
         LeafEndpoint endpoint = entry.endpoint();
-        boolean lacksEndpoint = endpoint != null && znodes.findStat(RegistryPaths.toEndpointPath(endpoint)) == null;
+        boolean lacksEndpoint = endpoint != null && watched.findStat(RegistryPaths.toEndpointPath(endpoint)) == null;
         byte[] data = RecordCodec.encodeRecord(entry.record());
         if (isOwner && !lacksEndpoint && Arrays.equals(data, znodes.findData(entry.path()))) {
             return false;
@@ -96,6 +99,7 @@ final class NodeRegistration implements AutoCloseable {
             operations.add(Op.check(RegistryPaths.toEndpointPath(endpoint), Znodes.ANY_VERSION));
         }
         znodes.applyOperations(operations);
+        ownerSessionId = znodes.getSessionId();
         return true;
     }
 

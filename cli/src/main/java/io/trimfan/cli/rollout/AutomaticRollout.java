@@ -3,7 +3,6 @@ package io.trimfan.cli.rollout;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -19,7 +18,6 @@ import io.trimfan.registry.admin.Convergence;
 import io.trimfan.registry.admin.RolloutAdmin;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -58,12 +56,8 @@ final class AutomaticRollout {
 
     /** Throws if the history of {@code current} has a change after {@code previous} that did not just keep or raise a canary's share of users. */
     static void checkNotOverruled(Deployment previous, Deployment current) {
-        // A command of release 0.1 drops the modes from the history, so entries are identified by their times.
         HistoryEntry last = previous.history().getLast();
-        Instant lastTime = last.time();
-        int lastIndex = Lists.transform(current.history(), HistoryEntry::time).lastIndexOf(lastTime);
-        for (HistoryEntry entry :
-                current.history().subList(lastIndex + 1, current.history().size())) {
+        for (HistoryEntry entry : current.listChangesSince(previous)) {
             boolean isRaise = entry.canaryMode() == Canary.Mode.USERS
                     && last.canaryMode() == Canary.Mode.USERS
                     && entry.canaryPercent() >= last.canaryPercent();

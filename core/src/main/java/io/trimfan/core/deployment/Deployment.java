@@ -3,9 +3,11 @@ package io.trimfan.core.deployment;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.HistoryEntry.Action;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +185,13 @@ public record Deployment(
 
     public boolean isLastAction(Action action) {
         return !history.isEmpty() && history.getLast().action() == action;
+    }
+
+    /** Returns the changes that {@code earlier} lacks. They are identified by their times, since release 0.1 drops their modes. */
+    public List<HistoryEntry> listChangesSince(Deployment earlier) {
+        Instant lastTime = earlier.history.getLast().time();
+        int lastIndex = Lists.transform(history, HistoryEntry::time).lastIndexOf(lastTime);
+        return history.subList(lastIndex + 1, history.size());
     }
 
     public Deployment withoutHistory() {

@@ -13,6 +13,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
+import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.Revision;
@@ -26,9 +27,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,6 +39,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryAdminTest {
     @RegisterExtension
@@ -111,6 +116,36 @@ class RecoveryAdminTest {
         assertThat(surviving.stableVersion()).isEqualTo("1");
         assertThat(surviving.revision()).isGreaterThan(lostRevision);
         waitForLeafVersion("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreSupersedesEpochOfClockThatWasAhead(boolean isOwnEnsemble) throws IOException {
+        if (isOwnEnsemble) {
+            resetServer();
+        }
+        RegistryClient client = REGISTRY.createCluster();
+        createBackup(client);
+        long futureEpoch = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+        client.getSession().runTransaction(transaction -> {
+            transaction.putTopology(transaction.getTopology().withEpoch(futureEpoch));
+            transaction.putDeployment(transaction.getDeployment("click").withEpoch(futureEpoch));
+            return true;
+        });
+        List<ClusterState> states = new CopyOnWriteArrayList<>();
+        REGISTRY.connectClient().watchPartition("p0", states::add);
+        await().until(() -> !states.isEmpty());
+
+        TestRegistry.deleteTree(client);
+        restoreBackup(client);
+
+        await().until(() -> {
+            if (!isOwnEnsemble) {
+                new RolloutAdmin(client).deployModel("click", "1", List.of(), createRequest());
+            }
+            return states.getLast().topology().revision().epoch() > futureEpoch
+                    && states.getLast().deployments().get("click").revision().epoch() > futureEpoch;
+        });
     }
 
     @Test

@@ -15,15 +15,20 @@ import io.trimfan.core.deployment.HistoryEntry;
 import io.trimfan.core.deployment.HistoryEntry.Action;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.RegistryProxy;
 import io.trimfan.registry.TestRegistry;
 import io.trimfan.registry.storage.RecordCodec;
 import io.trimfan.registry.storage.RegistryPaths;
 import io.trimfan.registry.storage.Znodes;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.Op;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RolloutAdminTest {
     @RegisterExtension
@@ -41,6 +46,31 @@ class RolloutAdminTest {
         assertThat(admin.getDeployment("click").history())
                 .extracting(HistoryEntry::action)
                 .containsExactly(Action.DEPLOY, Action.CANARY, Action.ROLLBACK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollbackKeepsTargetOfConcurrentRollbackAndLaterCanary(boolean startsLaterCanary) throws IOException {
+        new ModelAdmin(client).publishVersion(TestRegistry.createArtifact("3"), "ada");
+        admin.deployModel("click", "2", List.of(), createRequest());
+        Canary canary = Canary.selectUsers("3", 10, Canary.Mode.USERS);
+        admin.startUserCanary("click", canary, createRequest());
+        AtomicReference<Deployment> expected = new AtomicReference<>();
+        try (RegistryProxy proxy = REGISTRY.startProxy();
+                RegistryClient slowClient = REGISTRY.connectThroughProxies(proxy)) {
+            proxy.setInterceptor(request -> {
+                if (request.isWriteOf(RegistryPaths.DEPLOYMENTS) && expected.get() == null) {
+                    expected.set(admin.rollBack("click", "1", createRequest()));
+                    if (startsLaterCanary) {
+                        expected.set(admin.startUserCanary("click", canary, createRequest()));
+                    }
+                }
+                return RegistryProxy.Action.FORWARD;
+            });
+
+            new RolloutAdmin(slowClient).rollBack("click", null, createRequest());
+        }
+        assertThat(admin.getDeployment("click")).isEqualTo(expected.get());
     }
 
     @Test

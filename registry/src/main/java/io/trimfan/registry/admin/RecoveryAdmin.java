@@ -1,14 +1,17 @@
 package io.trimfan.registry.admin;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.storage.ClusterRecord;
+import io.trimfan.registry.storage.EpochReports;
 import io.trimfan.registry.storage.RegistrySession;
 import io.trimfan.registry.storage.Transaction;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,24 +32,39 @@ public final class RecoveryAdmin {
     }
 
     /**
-     * Makes the stored topology and deployments supersede any that nodes remember, once for each ZooKeeper leader. The
-     * deployments may exceed one transaction, so they follow one by one, and any caller finishes what another has begun.
-     * Returns the registry's epoch.
+     * Makes the stored topology and deployments supersede any that nodes remember, once for each ZooKeeper leader and for
+     * each epoch that a node has reported. The deployments may exceed one transaction, so they follow one by one, and any
+     * caller finishes what another has begun. Returns the registry's epoch.
      */
+    @CanIgnoreReturnValue
     public long startNewEpoch(long leaderEpoch) {
-        long epoch = session.runTransaction(transaction -> {
-            ClusterRecord cluster = transaction.getCluster();
-            if (transaction.getClusterLeaderEpoch() < leaderEpoch) {
-                cluster = cluster.advanceEpoch();
-                transaction.putCluster(cluster);
-                transaction.putTopology(transaction.getTopology().withEpoch(cluster.epoch()));
+        List<Long> reportedEpochs = session.runTransaction(Transaction::listReportedEpochs);
+        long reportedEpoch = reportedEpochs.stream().reduce(-1L, Math::max);
+        ClusterRecord cluster = session.runTransaction(transaction -> {
+            ClusterRecord stored = transaction.getCluster();
+            if (transaction.getClusterLeaderEpoch() >= leaderEpoch && stored.epoch() > reportedEpoch) {
+                return stored;
             }
-            return cluster.epoch();
+            ClusterRecord advanced =
+                    new ClusterRecord(stored.clusterId(), Math.max(stored.epoch(), reportedEpoch)).advanceEpoch();
+            transaction.putCluster(advanced);
+            transaction.putTopology(transaction.getTopology().withEpoch(advanced.epoch()));
+            return advanced;
         });
         for (String model : session.runTransaction(Transaction::listDeployedModels)) {
-            moveToEpoch(model, epoch);
+            moveToEpoch(model, cluster.epoch());
         }
-        return epoch;
+        for (long epoch : reportedEpochs) {
+            session.runOperation(znodes -> EpochReports.deleteReport(znodes, cluster.clusterId(), epoch));
+        }
+        return cluster.epoch();
+    }
+
+    /** Commands call this, because an existing ensemble has no member that acts on {@link EpochReports}. */
+    void supersedeReportedEpochs() {
+        if (!session.runTransaction(Transaction::listReportedEpochs).isEmpty()) {
+            startNewEpoch(/* leaderEpoch= */ 0);
+        }
     }
 
     /** Writes a consistent copy of a live registry, without the nodes' registrations, to a new file. */
@@ -80,6 +98,7 @@ public final class RecoveryAdmin {
         try (BackupFile backup = BackupFile.open(file)) {
             BackupFile.Index index = backup.readIndex();
             new BackupRestorer(client, backup, index).restoreBackup();
+            supersedeReportedEpochs();
             return summarizeIndex(index);
         }
     }

@@ -8,6 +8,7 @@ import io.trimfan.core.canary.Threshold;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.HistoryEntry;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Topology;
@@ -33,6 +34,7 @@ public final class RolloutAdmin {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final RegistrySession session;
+    private final RecoveryAdmin recovery;
     private final boolean isDryRun;
     private final VersionCheck versionCheck;
 
@@ -48,6 +50,7 @@ public final class RolloutAdmin {
     /** {@code versionCheck} applies to a canary, a new stable version, and a rollback to a version that is not in use. */
     public RolloutAdmin(RegistryClient client, boolean isDryRun, VersionCheck versionCheck) {
         session = client.getSession();
+        recovery = new RecoveryAdmin(client);
         this.versionCheck = versionCheck;
         this.isDryRun = isDryRun;
     }
@@ -179,9 +182,15 @@ public final class RolloutAdmin {
 
     /** Ends the canary, and returns to {@code targetVersion} if that is not null. */
     public Deployment rollBack(String model, @Nullable String targetVersion, ChangeRequest request) {
-        // Resolved once, so that a retry after a concurrent rollback succeeds without a second change.
-        String version = getDeployment(model).selectRollbackTarget(targetVersion, request);
+        Deployment initial = getDeployment(model);
         return updateDeployment(model, (transaction, deployment) -> {
+            // A concurrent rollback has ended the canary. Its target, and whatever followed it, must stay.
+            if (targetVersion == null
+                    && deployment.listChangesSince(initial).stream()
+                            .anyMatch(entry -> entry.action() == HistoryEntry.Action.ROLLBACK)) {
+                return deployment;
+            }
+            String version = deployment.selectRollbackTarget(targetVersion, request);
             if (!deployment.listVersionsInUse().contains(version)) {
                 checkNewVersion(transaction, model, version);
             }
@@ -222,6 +231,9 @@ public final class RolloutAdmin {
     }
 
     private <T> T runChange(Function<Transaction, T> change) {
+        if (!isDryRun) {
+            recovery.supersedeReportedEpochs();
+        }
         return session.runTransaction(transaction -> {
             BackupRestorer.checkNoRestore(transaction);
             T result = change.apply(transaction);

@@ -115,6 +115,12 @@ public final class Transaction extends RecordReader {
         return stat == null ? 0 : stat.getMzxid() >>> Integer.SIZE;
     }
 
+    /** See {@link EpochReports}. */
+    public List<Long> listReportedEpochs() {
+        ClusterRecord cluster = znodes.findRecord(RegistryPaths.CLUSTER, ClusterRecord.class);
+        return cluster == null ? List.of() : EpochReports.listEpochs(znodes, cluster.clusterId());
+    }
+
     public @Nullable RestoreRecord findRestore() {
         return znodes.findRecord(RegistryPaths.RESTORE, RestoreRecord.class);
     }
