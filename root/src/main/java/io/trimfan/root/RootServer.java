@@ -99,7 +99,12 @@ public final class RootServer implements AutoCloseable {
                 options.trimming(),
                 options.rowReuse(),
                 new SplittableRandom().nextLong());
-        engine = new ScoringEngine(settings, runtimes, RowSource.of(store), registry::isConnected, meterRegistry);
+        engine = new ScoringEngine(
+                settings,
+                runtimes,
+                RowSource.of(store),
+                () -> registry.isConnected() && registry.getSession().isResponsive(),
+                meterRegistry);
         meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);
         for (ShardState.Status status : ShardState.Status.values()) {
             meterRegistry.gauge(

@@ -5,8 +5,7 @@ import io.trimfan.core.feature.Scope;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The features that one pipeline writes together, in canonical order. The list never changes. */
 public record FeatureGroup(Scope scope, String name, List<Feature> features) {
@@ -24,13 +23,12 @@ public record FeatureGroup(Scope scope, String name, List<Feature> features) {
         return new FeatureGroup(scope, name, stored);
     }
 
-    /** Whether {@code stored} is this group, or its form without some of {@code omittableNames}. */
-    public boolean matchesStoredGroup(FeatureGroup stored, Set<String> omittableNames) {
-        UnaryOperator<Feature> relax =
-                feature -> omittableNames.contains(feature.name()) ? feature.asNullable() : feature;
-        return features.stream()
-                .map(relax)
-                .toList()
-                .equals(stored.features.stream().map(relax).toList());
+    /** Returns the indexes for which {@link #omitFeatures} gives {@code stored}, or null if that is no form of this group. */
+    public @Nullable BitSet findOmittedIndexes(FeatureGroup stored) {
+        BitSet indexes = new BitSet();
+        for (int index = 0; index < Math.min(features.size(), stored.features.size()); index++) {
+            indexes.set(index, !features.get(index).equals(stored.features.get(index)));
+        }
+        return omitFeatures(indexes).equals(stored) ? indexes : null;
     }
 }

@@ -61,6 +61,7 @@ public final class GroupLayout {
     private final FeatureGroup group;
     private final Signature signature;
     private final long id;
+    private final boolean isOmittingForm;
     private final Supplier<GroupLayout> nullableForm = Suppliers.memoize(this::createNullableForm);
 
     // Read directly by this package's codecs, which never modify the arrays.
@@ -80,8 +81,9 @@ public final class GroupLayout {
     final int prefixSize;
     final int[] paddingBits;
 
-    private GroupLayout(FeatureGroup group) {
+    private GroupLayout(FeatureGroup group, boolean isOmittingForm) {
         this.group = group;
+        this.isOmittingForm = isOmittingForm;
         signature = Signature.of(group.features());
         id = signature.getId().high();
         features = signature.getFeatures().toArray(Feature[]::new);
@@ -134,7 +136,7 @@ public final class GroupLayout {
                 throw invalidArgument("%s does not belong to %s group '%s'", feature, group.scope(), group.name());
             }
         }
-        return new GroupLayout(group);
+        return new GroupLayout(group, false);
     }
 
     public static GroupLayout parse(byte[] json) {
@@ -161,6 +163,16 @@ public final class GroupLayout {
         return group;
     }
 
+    /** Returns the layout of {@link FeatureGroup#omitFeatures}. */
+    public GroupLayout omitFeatures(BitSet indexes) {
+        return new GroupLayout(group.omitFeatures(indexes), !indexes.isEmpty());
+    }
+
+    /** Whether {@link #omitFeatures} has created this object. A stored layout does not record that. */
+    public boolean isOmittingForm() {
+        return isOmittingForm;
+    }
+
     /** Returns a layout that is equal for all {@linkplain FeatureGroup#omitFeatures forms} of a group. No store holds it. */
     public GroupLayout getNullableForm() {
         return nullableForm.get();
@@ -169,7 +181,7 @@ public final class GroupLayout {
     private GroupLayout createNullableForm() {
         BitSet indexes = new BitSet();
         indexes.set(0, features.length);
-        return of(group.omitFeatures(indexes));
+        return omitFeatures(indexes);
     }
 
     /** Returns the features in canonical order, which feature indexes refer to. */

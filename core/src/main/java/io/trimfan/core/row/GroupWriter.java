@@ -20,7 +20,10 @@ import java.util.stream.IntStream;
  * call {@link #finish}. After a setter fails, call {@link #reset} to discard the row. Not thread-safe.
  */
 public final class GroupWriter {
-    /** Each set of omitted features is a layout, which every store and root keeps. */
+    /**
+     * Each set of omitted features is a layout, which every store and root keeps. Further sets share the layout in which every
+     * retired feature is nullable.
+     */
     private static final int MAX_OMISSION_SET_COUNT = 64;
 
     private final GroupLayout layout;
@@ -167,13 +170,11 @@ public final class GroupWriter {
 
     /** Moves the staged values to a writer of the other layout, whose features have the same indexes. */
     private PackedGroup packWithout(BitSet omitted) {
-        if (writersByOmissions.size() == MAX_OMISSION_SET_COUNT && !writersByOmissions.containsKey(omitted)) {
-            throw invalidArgument(
-                    "the rows omit more than %d different sets of retired features of group '%s'; omit the same ones in each",
-                    MAX_OMISSION_SET_COUNT, layout.getGroup().name());
+        BitSet form = (BitSet) omitted.clone();
+        if (writersByOmissions.size() >= MAX_OMISSION_SET_COUNT && !writersByOmissions.containsKey(form)) {
+            Arrays.stream(retiredIndexes).forEach(form::set);
         }
-        GroupWriter target = writersByOmissions.computeIfAbsent(
-                omitted, _ -> new GroupWriter(GroupLayout.of(layout.getGroup().omitFeatures(omitted))));
+        GroupWriter target = writersByOmissions.computeIfAbsent(form, _ -> new GroupWriter(layout.omitFeatures(form)));
         target.reset();
         for (int index = 0; index < features.length; index++) {
             if (omitted.get(index) || !layout.isPresent(index, prefix, 0)) {
@@ -183,7 +184,9 @@ public final class GroupWriter {
             if (targetBit >= 0) {
                 Bytes.setBit(target.prefix, targetBit);
             }
-            if (GroupLayout.isFixed(features[index])) {
+            if (target.features[index].nullable() && GroupLayout.isFixed(features[index])) {
+                target.setValue(index, readFixedValue(index));
+            } else if (GroupLayout.isFixed(features[index])) {
                 System.arraycopy(
                         prefix,
                         layout.fixedOffsets[index],
@@ -197,6 +200,15 @@ public final class GroupWriter {
             }
         }
         return new PackedGroup(target.layout, target.packRow());
+    }
+
+    private FeatureValue readFixedValue(int featureIndex) {
+        Feature feature = features[featureIndex];
+        int width = feature.type().getByteWidth();
+        return FeatureValue.ofEncoded(
+                feature,
+                feature.getElementCount(),
+                index -> Bytes.getElement(prefix, layout.fixedOffsets[featureIndex] + index * width, width));
     }
 
     private void setScalar(int featureIndex, long element) {

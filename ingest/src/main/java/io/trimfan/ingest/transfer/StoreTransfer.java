@@ -123,8 +123,7 @@ public final class StoreTransfer {
                     || group.features().stream().anyMatch(feature -> catalog.findFeature(feature.name()) != null);
             if (usedLayoutIds.contains(layout.getId())
                     && isDefined
-                    && catalog.getGroups().stream()
-                            .noneMatch(defined -> defined.matchesStoredGroup(group, catalog.getRetiredNames()))) {
+                    && catalog.getGroups().stream().noneMatch(defined -> defined.findOmittedIndexes(group) != null)) {
                 throw new TrimfanException(
                         Code.FAILED_PRECONDITION,
                         "the backup does not fit the cluster's catalog, which defines the features of %s group '%s'"

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.apache.curator.CuratorZookeeperClient;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooKeeper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,10 +27,17 @@ final class Heartbeat implements AutoCloseable {
 
     private final CuratorZookeeperClient client;
     private final Thread thread;
+    private volatile long answeredNanos = System.nanoTime();
 
     Heartbeat(CuratorZookeeperClient client) {
         this.client = client;
         thread = Thread.ofPlatform().name("registry-heartbeat").daemon().start(this::runLoop);
+    }
+
+    /** Whether a member has lately answered. After a pause of this process, the client takes a moment to notice its lost connection. */
+    boolean isAnswered() {
+        return System.nanoTime() - answeredNanos
+                < RESPONSE_TIMEOUT.plus(INTERVAL).toNanos();
     }
 
     private void runLoop() {
@@ -58,9 +66,19 @@ final class Heartbeat implements AutoCloseable {
     }
 
     /** Returns a latch that opens at any outcome, including the loss of the connection. */
-    private static CountDownLatch sendRead(ZooKeeper zooKeeper) {
+    private CountDownLatch sendRead(ZooKeeper zooKeeper) {
         CountDownLatch completion = new CountDownLatch(1);
-        zooKeeper.exists(RegistryPaths.BASE, false, (_, _, _, _) -> completion.countDown(), null);
+        long sentNanos = System.nanoTime();
+        zooKeeper.exists(
+                RegistryPaths.BASE,
+                false,
+                (code, _, _, _) -> {
+                    if (code == Code.OK.intValue() || code == Code.NONODE.intValue()) {
+                        answeredNanos = sentNanos;
+                    }
+                    completion.countDown();
+                },
+                null);
         return completion;
     }
 

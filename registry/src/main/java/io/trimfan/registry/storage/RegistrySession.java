@@ -63,6 +63,11 @@ public final class RegistrySession implements AutoCloseable {
         return curator.getZookeeperClient().isConnected();
     }
 
+    /** Whether a member has answered a request of the last few seconds. Unlike {@link #isConnected}, it is false after a pause. */
+    public boolean isResponsive() {
+        return heartbeat.isAnswered();
+    }
+
     /** Calls {@code listener} with true after every connection and with false after every disconnection. */
     public void addConnectionListener(Consumer<Boolean> listener) {
         curator.getConnectionStateListenable().addListener((_, state) -> listener.accept(state.isConnected()));

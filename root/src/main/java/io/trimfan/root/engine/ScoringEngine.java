@@ -15,6 +15,7 @@ import io.trimfan.root.admission.AdmissionController;
 import io.trimfan.root.admission.LinkBacklog;
 import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.admission.RootMemory;
+import io.trimfan.root.fetch.OmissionResolver;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.metrics.RootMetrics;
@@ -68,7 +69,7 @@ public final class ScoringEngine implements ScoringService {
                 settings,
                 view,
                 new RowCache(
-                        store,
+                        new OmissionResolver(store, view::getCatalog),
                         settings.cacheBytes() - mirrorBytes,
                         runtimes.getLast().scheduler(),
                         meterRegistry),

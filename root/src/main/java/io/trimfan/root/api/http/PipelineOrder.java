@@ -22,7 +22,7 @@ final class PipelineOrder {
 
     /**
      * Appends a call, which completes {@code submitted} once it has reached the store's queue or has failed. Returns a future
-     * that completes when all earlier calls have.
+     * that completes when all earlier calls have. The caller must continue asynchronously, or a long pipeline becomes a deep recursion.
      */
     static CompletableFuture<?> appendCall(ServiceRequestContext context, CompletableFuture<?> submitted) {
         if (context.sessionProtocol().isMultiplex()) {
@@ -34,9 +34,6 @@ final class PipelineOrder {
                 .attr(SUBMITTED);
         CompletableFuture<?> earlier = requireNonNullElse(attribute.get(), completedFuture(true));
         attribute.set(CompletableFuture.allOf(earlier, submitted));
-        // Asynchronous, so that a long pipeline does not become a deep recursion.
-        return earlier.isDone()
-                ? earlier
-                : earlier.thenRunAsync(() -> {}, context.eventLoop().withoutContext());
+        return earlier;
     }
 }

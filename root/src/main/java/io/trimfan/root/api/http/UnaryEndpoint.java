@@ -6,6 +6,7 @@ import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceOptions;
@@ -14,6 +15,9 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
+import io.netty.channel.Channel;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.node.Role;
 import io.trimfan.root.admission.MemoryBudget;
 import io.trimfan.root.api.call.Admission;
@@ -118,12 +122,18 @@ public final class UnaryEndpoint implements HttpService {
         long startNanos = System.nanoTime();
 
         CompletableFuture<Boolean> submitted = new CompletableFuture<>();
-        CompletableFuture<?> earlierCalls = method.role() == Role.WRITE
-                ? PipelineOrder.appendCall(context, submitted)
-                : CompletableFuture.completedFuture(true);
-        return reader.readBody()
-                .thenCombine(earlierCalls, (body, _) -> body)
-                .thenCompose(body -> handleBody(context, reader, body, plainBody -> {
+        CompletableFuture<byte[]> received = reader.readBody();
+        if (method.role() == Role.WRITE) {
+            // A separate task, so that a close or a reset that follows the request in the socket has been read.
+            received = received.thenCombineAsync(
+                    PipelineOrder.appendCall(context, submitted),
+                    (body, _) -> {
+                        checkClientWaiting(context);
+                        return body;
+                    },
+                    context.eventLoop().withoutContext());
+        }
+        return received.thenCompose(body -> handleBody(context, reader, body, plainBody -> {
                     CompletableFuture<Admission.Response> response =
                             call.bodyHandler().apply(plainBody);
                     submitted.complete(true);
@@ -145,6 +155,16 @@ public final class UnaryEndpoint implements HttpService {
                     latencyTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
                     return response;
                 });
+    }
+
+    /** After a pause of this root, the client may have repeated its change elsewhere and made later ones, which this would undo. */
+    private static void checkClientWaiting(ServiceRequestContext context) {
+        Channel channel = requireNonNull(
+                context.log().ensureAvailable(RequestLogProperty.SESSION).channel());
+        if (!channel.isActive() || context.isCancelled()) {
+            throw new TrimfanException(
+                    Code.DEADLINE_EXCEEDED, "the client has abandoned the call, so nothing was written");
+        }
     }
 
     private CompletableFuture<Admission.Response> handleBody(
