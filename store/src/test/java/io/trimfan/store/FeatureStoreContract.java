@@ -369,9 +369,9 @@ public abstract class FeatureStoreContract {
         List<CompletableFuture<?>> updates = new ArrayList<>();
 
         // The calls that queue behind the first update share a commit.
-        for (long id = 2; id < 6; id++) {
+        for (long firstId = 100; firstId < 500; firstId += 100) {
             updates.add(store.submitRows(CANDIDATE, oversized).outcomes());
-            writes.add(store.writeRows(CANDIDATE, createWrites(id, 1, createGroup("tags", 1))));
+            writes.add(store.writeRows(CANDIDATE, createWrites(firstId, 100, createGroup("tags", 1))));
         }
 
         updates.forEach(update -> assertFailure(update, Code.TOO_LARGE, "16777348 bytes, above the limit of 16777216"));
