@@ -135,6 +135,17 @@ class ChangeRuleTest {
     }
 
     @Test
+    void oldDeletionIsRememberedForTheRetentionAfterItsCommit() {
+        commitMillis += 2 * ChangeRule.RETENTION.toMillis();
+        applyEvent(new EntityDeletion(1, START_MILLIS + 2));
+        assertThat(entity.getExpiryMillis()).isEqualTo(commitMillis + ChangeRule.RETENTION.toMillis());
+
+        applyEvent(createWrite(B, commitMillis, 20, 0));
+
+        assertThat(applyWrite(A, 1, 10, 0)).isEqualTo(DELETED);
+    }
+
+    @Test
     void writeIsSkippedIfUpdatesKeepAllOfItsValues() {
         applyWrite(A, 10, 10, 0);
         applyUpdate(30, 30, "a_likes", "a_shares");

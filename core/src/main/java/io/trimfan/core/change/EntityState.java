@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * and their redelivery do not matter. See journal/stream-safe-writes.md.
  */
 final class EntityState {
+    /** Its write time keeps a tombstone for {@link ChangeRule#RETENTION} after the commit, however old the event is. */
+    private static final String DELETION_COMMIT_RECORD = EntityMetadata.RESERVED_PREFIX + "d";
+
     private final Map<String, PackedGroup> groupsByName = new LinkedHashMap<>();
     private final EntityMetadata metadata;
     private final HeldUpdates heldUpdates;
@@ -210,6 +213,9 @@ final class EntityState {
             }
         }
         metadata.timesByGroup.values().removeIf(times -> !isBefore(eventMillis, times.writeMillis));
+        if (!isVersion1 && metadata.deletionMillis < commitMillis) {
+            metadata.getTimes(DELETION_COMMIT_RECORD).writeMillis = commitMillis;
+        }
         return !groupNames.isEmpty() && groupsByName.size() == groupNames.size()
                 ? ChangeOutcome.STALE_EVENT
                 : selectOutcome(!groupNames.isEmpty(), !groupsByName.isEmpty());

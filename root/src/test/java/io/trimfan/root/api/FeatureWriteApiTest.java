@@ -98,6 +98,23 @@ class FeatureWriteApiTest extends AbstractApiTest {
     }
 
     @Test
+    void rowsKeepTheirEventTimesAfterAnotherGroupGetsAFeatureOfThatName() throws IOException {
+        Feature time = Feature.of("event_time_ms", Scope.USER, ValueType.INT64).withGroup("activity");
+        api.service.catalog = api.service.catalog.merge(Catalog.of(List.of(time)));
+
+        JsonNode response = parseJson(api.postJson("/v1/features/write", """
+                {"scope":"user","rows":[{"id":1,"age":20,"event_time_ms":1}]}
+                """).body());
+        api.postJson("/v1/features/write", """
+                {"scope":"user","groups":["activity"],"rows":[{"id":2,"event_time_ms":1}]}
+                """);
+
+        assertThat(response.findValuesAsText("reason")).containsExactly("EVENT_TOO_OLD");
+        assertThat(fetchRows(Scope.USER, 2)[0].toValues())
+                .containsEntry("event_time_ms", FeatureValue.ofLongs(time, 1));
+    }
+
+    @Test
     void writersThatOmitGroupsKeepWorkingAfterAGroupIsAdded() throws IOException {
         Feature country = Feature.of("country", Scope.USER, ValueType.INT32).withGroup("geo");
         api.service.catalog = api.service.catalog.merge(Catalog.of(List.of(country)));

@@ -81,6 +81,10 @@ public final class WriteBatch {
         return LAYOUTS.getValue(group);
     }
 
+    public boolean hasField(String featureName) {
+        return layouts.stream().anyMatch(layout -> layout.indexOf(featureName) >= 0);
+    }
+
     public Field getField(String featureName) {
         for (int groupIndex = 0; groupIndex < layouts.size(); groupIndex++) {
             GroupLayout layout = layouts.get(groupIndex);

@@ -53,7 +53,7 @@ final class WriteJsonReader {
         WriteBatch batch = new WriteBatch(catalog, scope, groups, mode, ttlSeconds);
         JsonFields.readDocument(body, (key, parser) -> {
             if (key.equals("rows")) {
-                JsonFields.readArray(parser, key, ApiLimits.MAX_ENTITY_COUNT, () -> readRow(parser, batch, catalog));
+                JsonFields.readArray(parser, key, ApiLimits.MAX_ENTITY_COUNT, () -> readRow(parser, batch));
             } else {
                 parser.skipChildren();
             }
@@ -77,14 +77,14 @@ final class WriteJsonReader {
                         .toList());
     }
 
-    private void readRow(JsonParser parser, WriteBatch batch, Catalog catalog) throws IOException {
+    private void readRow(JsonParser parser, WriteBatch batch) throws IOException {
         rowId = null;
         rowEventTimeMillis = eventTimeMillis;
         try {
             JsonFields.readObject(parser, "the row", (key, _) -> {
                 if (key.equals("id")) {
                     rowId = ValueJson.readEntityId(parser, key);
-                } else if (key.equals(EVENT_TIME_KEY) && catalog.findFeature(key) == null) {
+                } else if (key.equals(EVENT_TIME_KEY) && !batch.hasField(key)) {
                     rowEventTimeMillis = readEventTime(parser);
                 } else {
                     WriteBatch.Field field = batch.getField(key);
