@@ -39,6 +39,12 @@ final class LocalReplica implements ShardReplica {
     }
 
     @Override
+    public @Nullable Long findDeadlineClock() {
+        RaftReplica replica = supervisor.findReplica();
+        return replica == null ? null : replica.getProposals().findDeadlineClock();
+    }
+
+    @Override
     public NodeStatus getStatus() {
         return supervisor.getStatus();
     }

@@ -19,10 +19,19 @@ import java.util.UUID;
  * @param sequence counts the writer's batches to this shard from 0
  * @param firstPendingSequence the lowest sequence whose outcome the writer still awaits. The shard forgets the outcomes
  *     of earlier batches, and never applies them afterwards.
+ * @param deadlineMillis the shard's time after which it refuses the batch, or {@link #NO_DEADLINE}. A copy that was delayed
+ *     past the writer's failure would otherwise overwrite what clients have written since.
  * @param layouts the JSON of each group layout that the changes use and the shard may lack
  */
 public record ChangeBatch(
-        UUID writerId, long sequence, long firstPendingSequence, List<byte[]> layouts, List<EntityChange> changes) {
+        UUID writerId,
+        long sequence,
+        long firstPendingSequence,
+        long deadlineMillis,
+        List<byte[]> layouts,
+        List<EntityChange> changes) {
+    public static final long NO_DEADLINE = Long.MAX_VALUE;
+
     /** The limit on the encoded size. It holds the largest write of one entity. */
     public static final int MAX_BYTES = 20 << 20;
 
@@ -32,8 +41,10 @@ public record ChangeBatch(
     /*
      * Big-endian: uint8 version, the writer ID, the two sequences, and two lists, each after its int32 size. A change
      * is uint8 kind, uint8 scope, int64 ID, row and metadata. Every byte string follows its int32 length.
+     * Version 2 has the int64 deadline after the sequences, and needs rule version 2.
      */
     private static final byte VERSION = 1;
+    private static final byte VERSION_WITH_DEADLINE = 2;
     private static final int HEADER_BYTES = 41;
     private static final int CHANGE_HEADER_BYTES = 18;
     private static final List<Kind> KINDS = List.of(Kind.values());
@@ -49,6 +60,15 @@ public record ChangeBatch(
         }
     }
 
+    public ChangeBatch(
+            UUID writerId, long sequence, long firstPendingSequence, List<byte[]> layouts, List<EntityChange> changes) {
+        this(writerId, sequence, firstPendingSequence, NO_DEADLINE, layouts, changes);
+    }
+
+    public boolean hasDeadline() {
+        return deadlineMillis != NO_DEADLINE;
+    }
+
     /** Returns what {@code change} adds to the encoded size of a batch. */
     public static int getEncodedSize(EntityChange change) {
         return CHANGE_HEADER_BYTES
@@ -58,17 +78,21 @@ public record ChangeBatch(
 
     public byte[] encode() {
         long size = HEADER_BYTES
+                + (hasDeadline() ? Long.BYTES : 0)
                 + layouts.stream()
                         .mapToLong(json -> Integer.BYTES + json.length)
                         .sum()
                 + changes.stream().mapToLong(ChangeBatch::getEncodedSize).sum();
         ByteBuffer buffer = ByteBuffer.allocate(Bytes.checkSize(size))
-                .put(VERSION)
+                .put(hasDeadline() ? VERSION_WITH_DEADLINE : VERSION)
                 .putLong(writerId.getMostSignificantBits())
                 .putLong(writerId.getLeastSignificantBits())
                 .putLong(sequence)
-                .putLong(firstPendingSequence)
-                .putInt(layouts.size());
+                .putLong(firstPendingSequence);
+        if (hasDeadline()) {
+            buffer.putLong(deadlineMillis);
+        }
+        buffer.putInt(layouts.size());
         layouts.forEach(json -> putBytes(buffer, json));
         buffer.putInt(changes.size());
         for (EntityChange change : changes) {
@@ -85,12 +109,15 @@ public record ChangeBatch(
     public static ChangeBatch decode(ByteBuffer buffer) {
         try {
             byte version = buffer.get();
-            if (version != VERSION) {
-                throw invalidArgument("a batch of changes has format version %d, expected %d", version, VERSION);
+            if (version != VERSION && version != VERSION_WITH_DEADLINE) {
+                throw invalidArgument(
+                        "a batch of changes has format version %d, expected %d or %d",
+                        version, VERSION, VERSION_WITH_DEADLINE);
             }
             UUID writerId = new UUID(buffer.getLong(), buffer.getLong());
             long sequence = buffer.getLong();
             long firstPendingSequence = buffer.getLong();
+            long deadlineMillis = version == VERSION ? NO_DEADLINE : buffer.getLong();
             List<byte[]> layouts = new ArrayList<>();
             for (int count = getLength(buffer); count > 0; count--) {
                 layouts.add(getBytes(buffer));
@@ -106,7 +133,7 @@ public record ChangeBatch(
             if (buffer.hasRemaining()) {
                 throw invalidArgument("a batch of changes has %d trailing bytes", buffer.remaining());
             }
-            return new ChangeBatch(writerId, sequence, firstPendingSequence, layouts, changes);
+            return new ChangeBatch(writerId, sequence, firstPendingSequence, deadlineMillis, layouts, changes);
         } catch (BufferUnderflowException | IndexOutOfBoundsException _) {
             throw invalidArgument("a batch of changes is malformed at offset %d", buffer.position());
         }

@@ -11,9 +11,11 @@ import io.trimfan.storeserver.state.LogEntry;
 import io.trimfan.storeserver.state.ShardStateMachine;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.RaftClientReply;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's side of a write. It takes two calls, so that a node can append its entries in order and have several in
@@ -72,9 +74,19 @@ public final class Proposals {
                 ChangeRule.VERSION);
     }
 
+    /** See {@link io.trimfan.storeserver.state.ShardReplica#findDeadlineClock}. */
+    public @Nullable Long findDeadlineClock() {
+        OptionalLong timeMillis = monitor.getClock().findTimeMillis(System.nanoTime());
+        return stateMachine.getRuleVersion() > 1 && timeMillis.isPresent() ? timeMillis.getAsLong() : null;
+    }
+
     /** Throws unless the shard has started the rule version that each change needs. It never returns to an earlier one. */
     void checkRuleVersion(ChangeBatch batch) {
         int appliedVersion = stateMachine.getRuleVersion();
+        if (batch.hasDeadline() && appliedVersion == 1) {
+            throw new TrimfanException(
+                    Code.UNAVAILABLE, "a batch with a deadline needs rule version 2, and the shard has 1");
+        }
         for (EntityChange change : batch.changes()) {
             if (change.kind().getMinRuleVersion() > appliedVersion) {
                 throw new TrimfanException(

@@ -70,6 +70,10 @@ public interface ShardReplica {
     /** Never fails or blocks. */
     NodeStatus getStatus();
 
+    /** Returns the shard's time in milliseconds, or null unless it takes batches with a deadline. Never blocks. */
+    @Nullable
+    Long findDeadlineClock();
+
     /** Returns the applied index with the time of the latest proof, which is renewed every 200 ms. Never blocks. */
     @Nullable
     Proof findProof();

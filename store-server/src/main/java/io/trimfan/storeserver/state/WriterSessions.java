@@ -38,7 +38,7 @@ final class WriterSessions {
 
     private WriterSessions() {}
 
-    /** Returns the result of {@code batch}, and calls {@code applier} for it only if it is its writer's next. */
+    /** Returns the result of {@code batch}, and calls {@code applier} for it only if it is its writer's next and in time. */
     static byte[] applyOnce(Transaction transaction, ChangeBatch batch, long timeMillis, Supplier<byte[]> applier) {
         byte[] writerKey = Keys.ofWriter(batch.writerId());
         byte[] resultKey = Keys.ofResult(writerKey, batch.sequence());
@@ -51,6 +51,11 @@ final class WriterSessions {
                     : BatchResults.encodeFailure(
                             Code.UNAVAILABLE,
                             "a batch has sequence=%d, expected %d".formatted(batch.sequence(), expectedSequence));
+        }
+        if (timeMillis > batch.deadlineMillis()) {
+            return BatchResults.encodeFailure(
+                    Code.UNAVAILABLE,
+                    "a batch arrived %d ms after its deadline".formatted(timeMillis - batch.deadlineMillis()));
         }
         byte[] result = applier.get();
         long firstSequence = Math.max(session.firstSequence, batch.firstPendingSequence());

@@ -82,7 +82,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
                     "unexpected message %s", envelope.message().getClass().getSimpleName());
         }
         long requestId = envelope.requestId();
-        int version = protocolVersion;
+        int version = request instanceof Request.Hello hello ? hello.version() : protocolVersion;
         var _ = StoreFutures.startOperation(() -> handleRequest(request))
                 .thenApply(reply -> StoreCodec.encode(requestId, reply, version))
                 .exceptionally(cause -> {
@@ -103,7 +103,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
         Predicate<Proof> isLinearizable = proof -> proof.nanos() - arrivalNanos >= 0;
         return switch (request) {
             case Request.Hello hello -> completedFuture(authenticateClient(hello));
-            case Request.ReadStatus _ -> completedFuture(new Reply.Status(replica.getStatus()));
+            case Request.ReadStatus _ -> completedFuture(readStatus());
             case Request.Fetch fetch -> {
                 checkCount("keys", fetch.keys().size(), Request.MAX_KEY_COUNT);
                 yield submitFetch(
@@ -136,6 +136,10 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
         };
     }
 
+    private Reply readStatus() {
+        return new Reply.Status(replica.getStatus(), replica.findDeadlineClock());
+    }
+
     private Reply authenticateClient(Request.Hello hello) {
         if (hello.version() < StoreMessage.MIN_PROTOCOL_VERSION || hello.version() > StoreMessage.PROTOCOL_VERSION) {
             throw new TrimfanException(
@@ -148,7 +152,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
         if (!credentials.isAuthorized(Role.NODE, hello.nodeToken())) {
             throw new TrimfanException(Code.UNAUTHENTICATED, "the node token is missing or wrong");
         }
-        Reply reply = new Reply.Status(replica.getStatus());
+        Reply reply = readStatus();
         protocolVersion = hello.version();
         authenticated = true;
         writeAuthorized = credentials.isAuthorized(Role.WRITE, hello.writeToken());

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.member.NodeStatus;
@@ -39,6 +40,8 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
     private long nextRequestId;
     private @Nullable NodeStatus status;
+    private @Nullable Long shardMillis;
+    private long statusNanos;
     private long ageNanos = Long.MAX_VALUE;
     private long appliedIndex;
     private @Nullable TrimfanException closeCause;
@@ -95,7 +98,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
                 call.reply().completeExceptionally(createFailure(failure.code(), failure.message()));
                 return;
             }
-            case Reply.Status(NodeStatus newStatus) -> {
+            case Reply.Status(NodeStatus newStatus, Long timeMillis) -> {
+                shardMillis = timeMillis;
+                statusNanos = System.nanoTime();
                 status = newStatus;
                 appliedIndex = newStatus.appliedIndex();
                 Long ageMillis = newStatus.proofAgeMs();
@@ -128,6 +133,13 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
 
     NodeStatus getStatus() {
         return requireNonNull(status);
+    }
+
+    /** Returns a time that the shard's clock will have reached after {@code delayNanos}, or {@link ChangeBatch#NO_DEADLINE}. */
+    long computeDeadlineMillis(long delayNanos) {
+        return shardMillis == null
+                ? ChangeBatch.NO_DEADLINE
+                : shardMillis + NANOSECONDS.toMillis(System.nanoTime() - statusNanos + delayNanos);
     }
 
     int getPendingCount() {

@@ -16,6 +16,7 @@ import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.StoreBackend.Commit;
+import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.WriteQueue;
 import io.trimfan.store.wire.Reply;
 import java.util.ArrayList;
@@ -77,7 +78,9 @@ final class ReplicatedWriter implements ChangeWriter {
     }
 
     private CompletableFuture<Commit> submitToShard(int shard, List<RowChange> changes) {
-        CompletableFuture<Commit> commit = queues.get(shard).submitChanges(changes);
+        // A full queue must not fail the call while its changes in other shards can still apply.
+        CompletableFuture<Commit> commit =
+                StoreFutures.startOperation(() -> queues.get(shard).submitChanges(changes));
         pendingWriteCounts.incrementAndGet(shard);
         return commit.whenComplete((_, _) -> pendingWriteCounts.decrementAndGet(shard));
     }

@@ -31,6 +31,9 @@ final class ShardWriter {
     private static final long ATTEMPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
     private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+    /** A batch's deadline precedes the timeout by this much, since the nodes' estimates of the shard's time differ. */
+    private static final long DEADLINE_MARGIN_NANOS = MILLISECONDS.toNanos(500);
+
     /** A failover is over by then, so a shard that still does not answer may be overloaded, and is retried less often. */
     private static final long BACKOFF_AFTER_NANOS = SECONDS.toNanos(3);
 
@@ -151,6 +154,8 @@ final class ShardWriter {
                             writerId,
                             firstSequence + index,
                             firstSequence + firstPendingIndex,
+                            target.computeDeadlineMillis(
+                                    progressNanos + TIMEOUT_NANOS - DEADLINE_MARGIN_NANOS - scheduler.getNanoTime()),
                             batch.layouts(),
                             batch.changes())
                     .encode();

@@ -21,7 +21,8 @@ public sealed interface Reply extends StoreMessage {
 
     record Failure(Code code, String message) implements Reply {}
 
-    record Status(NodeStatus status) implements Reply {}
+    /** {@code timeMillis} is the shard's time, or null unless the shard takes batches with a deadline. */
+    record Status(NodeStatus status, @Nullable Long timeMillis) implements Reply {}
 
     /**
      * Encoded rows as of {@code index} or later, with null for an entity that has none.

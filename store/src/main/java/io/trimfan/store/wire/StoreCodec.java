@@ -51,6 +51,7 @@ public final class StoreCodec {
     private static final int SCAN_PAGE = 103;
     private static final int CHANGES = 104;
     private static final int ROWS_WITH_TTLS = 105;
+    private static final int STATUS_WITH_TIME = 106;
 
     private static final int MIN_BODY_CAPACITY = 2048;
     private static final List<Scope> SCOPES = List.of(Scope.USER, Scope.CANDIDATE);
@@ -121,7 +122,11 @@ public final class StoreCodec {
             }
             case Reply.Status reply -> {
                 writeBytes(body, Json.toBytes(reply.status()));
-                yield STATUS;
+                if (protocolVersion < 3 || reply.timeMillis() == null) {
+                    yield STATUS;
+                }
+                body.writeLongLE(reply.timeMillis());
+                yield STATUS_WITH_TIME;
             }
             case Reply.Rows reply -> {
                 body.writeLongLE(reply.index()).writeLongLE(reply.ageNanos()).writeIntLE(reply.rows().length);
@@ -201,7 +206,10 @@ public final class StoreCodec {
             case WRITE -> new Request.Write(readBytes(body));
             case SCAN -> new Request.Scan();
             case FAILURE -> new Reply.Failure(Code.valueOf(readString(body)), readString(body));
-            case STATUS -> new Reply.Status(Json.parse(readBytes(body), NodeStatus.class, "a store node's status"));
+            case STATUS, STATUS_WITH_TIME ->
+                new Reply.Status(
+                        Json.parse(readBytes(body), NodeStatus.class, "a store node's status"),
+                        type == STATUS ? null : Long.valueOf(body.readLongLE()));
             case ROWS, ROWS_WITH_TTLS -> readRows(body, type == ROWS_WITH_TTLS);
             case CHANGES, CHANGES_VERSION_1 ->
                 new Reply.Changes(

@@ -2,7 +2,7 @@ package io.trimfan.store.wire;
 
 /** A message between a client and a node of the replicated store. */
 public sealed interface StoreMessage permits Request, Reply {
-    /** Version 3 adds the outcome {@code TOO_LARGE}. Its requests are those of version 2. */
+    /** Version 3 adds the outcome {@code TOO_LARGE} and the shard's time. Its requests are those of version 2. */
     int PROTOCOL_VERSION = 3;
 
     /** A node answers older clients in their version, so the store's nodes are upgraded first. */
