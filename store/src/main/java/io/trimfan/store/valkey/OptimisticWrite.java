@@ -62,7 +62,8 @@ final class OptimisticWrite {
         this.rule = rule;
         this.changes = changes;
         startMillis = info.getTimeMillis();
-        serverEvicts = info.isEvicting();
+        // The server may get its maxmemory after this write.
+        serverEvicts = server.node().isRebuildable() && info.hasEvictionPolicy();
         ticket = startMillis * 1000 + ThreadLocalRandom.current().nextInt(1000);
         outcomes = new ChangeOutcome[changes.size()];
         for (int index = 0; index < changes.size(); index++) {

@@ -114,17 +114,16 @@ record ServerInfo(Map<String, String> fields) {
             return Optional.of("has no append-only file, so a restart loses rows;"
                     + " set 'appendonly yes' and 'appendfsync always'");
         }
-        if (isEvicting()) {
+        if (hasEvictionPolicy() && !"0".equals(fields.get("maxmemory"))) {
             return Optional.of("has maxmemory-policy=%s, so it evicts rows; set 'maxmemory-policy noeviction'"
                     .formatted(fields.get("maxmemory_policy")));
         }
         return Optional.empty();
     }
 
-    /** The volatile-* policies evict only keys that expire, and no row does unless this is true. */
-    boolean isEvicting() {
-        return fields.getOrDefault("maxmemory_policy", "").startsWith("allkeys")
-                && !"0".equals(fields.get("maxmemory"));
+    /** Whether rows are evicted at {@code maxmemory}. The volatile-* policies evict only keys that expire. */
+    boolean hasEvictionPolicy() {
+        return fields.getOrDefault("maxmemory_policy", "").startsWith("allkeys");
     }
 
     private String getField(String name) {

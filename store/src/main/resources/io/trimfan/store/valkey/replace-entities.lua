@@ -5,7 +5,7 @@
 --          Then per entity: the keys of its row, its metadata and its lease.
 -- ARGV[1]  the writer's ticket, a number that is lower for a commit that began earlier
 -- ARGV[2]  the duration of a lease in milliseconds
--- ARGV[3]  'true' if the server evicts keys
+-- ARGV[3]  'true' if the server may evict keys
 --          Then per entity: the expected row header (format version and revision), the expected metadata, the new row,
 --          the new metadata, and the expiry time. An empty string stands for none.
 --

@@ -25,7 +25,7 @@ class ValkeyEvictionTest extends ValkeySafetyFixture {
 
     @BeforeEach
     void startServer() throws IOException {
-        server = new ValkeyServer(directory, "--maxmemory", "1gb", "--maxmemory-policy", "allkeys-lru");
+        server = new ValkeyServer(directory, "--maxmemory-policy", "allkeys-lru");
         reopenStore(server.getUri() + "?durability=rebuildable");
     }
 

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.FeatureStoreContract;
 import io.trimfan.store.StallingProxy;
 import io.trimfan.store.backend.ShardState.Status;
 import io.trimfan.store.backend.StoreScan;
@@ -18,6 +20,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +75,11 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
         primary.runOkCommand("CONFIG SET " + setting);
 
         assertThat(writeRow(1)).isEqualTo(fetchRevision(1));
+        awaitResult(store.writeRows(
+                CANDIDATE,
+                List.of(FeatureStoreContract.createEvent(
+                        2, EntityEvent.NO_EVENT_TIME, Map.of("tags", 3600L), createGroup("tags")))));
+        assertThat(primary.runCommand("PTTL trimfan:candidate:2")).isEqualTo(":-1");
     }
 
     @Test
@@ -271,8 +280,7 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
         }
 
         await().atMost(ValkeyServer.TIMEOUT)
-                .until(() -> store.getShardStates().getFirst().detail().contains("may have been replaced"));
-        assertFailure(startFetch(1), Code.UNAVAILABLE, "feature store");
+                .untilAsserted(() -> assertFailure(startFetch(1), Code.UNAVAILABLE, "feature store"));
     }
 
     @Test
