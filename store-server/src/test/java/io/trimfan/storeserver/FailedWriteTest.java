@@ -3,6 +3,7 @@ package io.trimfan.storeserver;
 import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static io.trimfan.store.FeatureStoreContract.assertFailure;
 import static io.trimfan.store.FeatureStoreContract.createWrites;
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -12,8 +13,14 @@ import com.google.common.reflect.Reflection;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.GroupWriter;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.PortAllocator;
+import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.state.ShardReplica;
@@ -21,12 +28,16 @@ import io.trimfan.storeserver.wire.StoreServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class FailedWriteTest {
+    private final HostAndPort address = HostAndPort.fromParts("127.0.0.1", PortAllocator.reservePortUntilExit());
     private final List<byte[]> delayedBatches = new CopyOnWriteArrayList<>();
 
     @Test
@@ -35,8 +46,7 @@ final class FailedWriteTest {
             nodes.startAll();
             ShardReplica replica = nodes.getReplica(1);
             await().atMost(TestStore.TIMEOUT).until(() -> replica.findDeadlineClock() != null);
-            HostAndPort address = HostAndPort.fromParts("127.0.0.1", PortAllocator.reservePortUntilExit());
-            try (StoreServer _ = new StoreServer(address, Credentials.NONE, delayBatches(replica, address.getPort()));
+            try (StoreServer _ = serveReplica(replica, "submitBatch", this::delayBatch);
                     FeatureStore store = FeatureStore.open("trimfan://" + address)) {
                 assertFailure(
                         store.writeRows(CANDIDATE, createWrites(0, 1, TestRows.GROUP)), Code.UNAVAILABLE, "timed out");
@@ -53,21 +63,47 @@ final class FailedWriteTest {
         }
     }
 
-    /** Returns {@code replica} as the only member, at {@code port}, with its batches going to {@link #delayedBatches}. */
-    private ShardReplica delayBatches(ShardReplica replica, int port) {
-        return Reflection.newProxy(ShardReplica.class, (_, method, arguments) -> switch (method.getName()) {
-            case "submitBatch" -> {
-                delayedBatches.add((byte[]) arguments[0]);
-                yield CompletableFuture.failedFuture(new TrimfanException(Code.UNAVAILABLE, "the batch is delayed"));
+    @Test
+    void rowThatOmitsARetiredFeatureWaitsForRuleVersion2(@TempDir Path directory) throws IOException {
+        Feature likes = Feature.of("likes", CANDIDATE, ValueType.INT32);
+        GroupLayout layout = GroupLayout.of(new FeatureGroup(CANDIDATE, likes.group(), List.of(likes)));
+        List<EntityWrite> omitting = createWrites(0, 1, new GroupWriter(layout, Set.of(likes.name())).finish());
+        AtomicBoolean upgraded = new AtomicBoolean();
+        try (TestStore nodes = new TestStore(directory, 1)) {
+            nodes.startAll();
+            ShardReplica replica = nodes.getReplica(1);
+            try (StoreServer _ = serveReplica(
+                            replica, "findDeadlineClock", _ -> upgraded.get() ? replica.findDeadlineClock() : null);
+                    FeatureStore store = FeatureStore.open("trimfan://" + address)) {
+                CompletableFuture<?> refused = store.writeRows(CANDIDATE, omitting);
+                awaitResult(store.writeRows(CANDIDATE, createWrites(1, 1, TestRows.GROUP)));
+                assertFailure(refused, Code.UNAVAILABLE, "upgrade all of the store's nodes");
+                assertThat(TestRows.readRevisions(replica, 1)).containsExactly(0L);
+
+                upgraded.set(true);
+                long revision = awaitResult(store.writeRows(CANDIDATE, omitting))[0];
+                assertThat(TestRows.readRevisions(replica, 1)).containsExactly(revision);
             }
-            case "getStatus" ->
-                Json.parse(
-                        new String(Json.toBytes(replica.getStatus()), UTF_8)
-                                .replaceAll("\"port\":\\d+", "\"port\":" + port)
-                                .getBytes(UTF_8),
-                        NodeStatus.class,
-                        "the status");
-            default -> method.invoke(replica, arguments);
-        });
+        }
+    }
+
+    private CompletableFuture<?> delayBatch(Object[] arguments) {
+        delayedBatches.add((byte[]) arguments[0]);
+        return CompletableFuture.failedFuture(new TrimfanException(Code.UNAVAILABLE, "the batch is delayed"));
+    }
+
+    /** Serves {@code replica} as the only member, at {@link #address}, with {@code replacement} for one of its methods. */
+    private <T> StoreServer serveReplica(ShardReplica replica, String methodName, Function<Object[], T> replacement) {
+        return new StoreServer(
+                address, Credentials.NONE, Reflection.newProxy(ShardReplica.class, (_, method, arguments) -> {
+                    if (method.getName().equals("getStatus")) {
+                        String json = new String(Json.toBytes(replica.getStatus()), UTF_8)
+                                .replaceAll("\"port\":\\d+", "\"port\":" + address.getPort());
+                        return Json.parse(json.getBytes(UTF_8), NodeStatus.class, "the status");
+                    }
+                    return method.getName().equals(methodName)
+                            ? replacement.apply(arguments)
+                            : method.invoke(replica, arguments);
+                }));
     }
 }

@@ -149,6 +149,14 @@ final class BackedFeatureStore implements FeatureStore {
 
     private CompletableFuture<List<ChangeOutcome>> checkOutcomes(
             Scope scope, List<? extends EntityEvent> events, List<ChangeOutcome> outcomes) {
+        int withheldIndex = outcomes.indexOf(ChangeOutcome.OLD_RULE_VERSION);
+        if (withheldIndex >= 0) {
+            throw new TrimfanException(
+                    Code.UNAVAILABLE,
+                    "%s id=%d omits a retired feature, which needs rule version 2; upgrade all of the store's nodes",
+                    scope,
+                    events.get(withheldIndex).id());
+        }
         int oversizedIndex = outcomes.indexOf(ChangeOutcome.TOO_LARGE);
         if (oversizedIndex >= 0) {
             EntityEvent event = events.get(oversizedIndex);

@@ -22,7 +22,9 @@ public enum ChangeOutcome {
     /** The stored entity cannot be decoded. This fails the call that made the change, and no other. */
     MALFORMED_ENTITY,
     /** A group or the entity would exceed its size limit. This fails the call that made the change, and no other. */
-    TOO_LARGE;
+    TOO_LARGE,
+    /** The client withheld the change, because the shard's rule is too old for it. This too fails only its own call. */
+    OLD_RULE_VERSION;
 
     private static final List<ChangeOutcome> VALUES = List.of(values());
 
@@ -34,7 +36,13 @@ public enum ChangeOutcome {
     public boolean isSkipped() {
         return switch (this) {
             case APPLIED_TO_ABSENT, APPLIED_TO_EXISTING, APPLIED_IN_PART -> false;
-            case STALE_EVENT, DELETED, NOTHING_TO_UPDATE, EVENT_TOO_OLD, MALFORMED_ENTITY, TOO_LARGE -> true;
+            case STALE_EVENT,
+                    DELETED,
+                    NOTHING_TO_UPDATE,
+                    EVENT_TOO_OLD,
+                    MALFORMED_ENTITY,
+                    TOO_LARGE,
+                    OLD_RULE_VERSION -> true;
         };
     }
 

@@ -21,10 +21,13 @@ import io.trimfan.store.backend.WriteQueue;
 import io.trimfan.store.wire.Reply;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -48,7 +51,8 @@ final class ReplicatedWriter implements ChangeWriter {
             ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
             Map<GroupLayout, Long> storedLayouts = new HashMap<>();
             writers.add(writer);
-            queues.add(new WriteQueue(changes -> commitChanges(shard, writer, storedLayouts, changes)));
+            queues.add(new WriteQueue(changes -> commitSupportedChanges(
+                    writer, changes, supported -> commitChanges(shard, writer, storedLayouts, supported))));
         }
     }
 
@@ -101,6 +105,23 @@ final class ReplicatedWriter implements ChangeWriter {
                     change.content().getByteCount(),
                     StoredEntity.MAX_BYTES);
         }
+    }
+
+    /** Rule version 1 takes a row that omits retired features for another group, and would lose that group's updates. */
+    private Commit commitSupportedChanges(
+            ShardWriter writer, List<RowChange> changes, Function<List<RowChange>, Commit> committer) {
+        Predicate<RowChange> omitsFeatures = change -> change.layouts().stream().anyMatch(GroupLayout::isOmittingForm);
+        if (changes.stream().noneMatch(omitsFeatures)
+                || awaitResult(connector.submitOperation(writer::probeRuleVersion2))) {
+            return committer.apply(changes);
+        }
+        Commit commit =
+                committer.apply(changes.stream().filter(omitsFeatures.negate()).toList());
+        Iterator<ChangeOutcome> committed = commit.outcomes().iterator();
+        List<ChangeOutcome> outcomes = new ArrayList<>();
+        changes.forEach(
+                change -> outcomes.add(omitsFeatures.test(change) ? ChangeOutcome.OLD_RULE_VERSION : committed.next()));
+        return new Commit(outcomes, commit.synced());
     }
 
     private Commit commitChanges(

@@ -1,5 +1,6 @@
 package io.trimfan.store.replicated;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -45,6 +46,8 @@ final class ShardWriter {
     private final Scheduler scheduler;
     private long nextSequence;
     private @Nullable NodeConnection failedReplica;
+    private @Nullable NodeConnection lastCommittingReplica;
+    private boolean hasRuleVersion2;
     private @Nullable TrimfanException lastTimeout;
     private volatile @Nullable TrimfanException outage;
 
@@ -63,6 +66,21 @@ final class ShardWriter {
         nextSequence += batches.size();
         transfer.startAttempt();
         return transfer.result.whenComplete((_, _) -> outage = null);
+    }
+
+    /**
+     * Returns whether the shard has started rule version 2, which it never leaves. An empty batch first finds a replica that
+     * has just applied an entry. The previous call must have completed.
+     */
+    CompletableFuture<Boolean> probeRuleVersion2() {
+        return hasRuleVersion2
+                ? CompletableFuture.completedFuture(true)
+                : commitBatches(List.of(new Batch(List.of(), List.of())))
+                        .thenCompose(_ -> requireNonNull(lastCommittingReplica).sendRequest(new Request.ReadStatus()))
+                        .thenApply(status -> {
+                            hasRuleVersion2 = status.timeMillis() != null;
+                            return hasRuleVersion2;
+                        });
     }
 
     /**
@@ -161,6 +179,7 @@ final class ShardWriter {
                     .encode();
             var _ = target.sendRequest(new Request.Write(bytes)).whenComplete((reply, failure) -> {
                 if (failure == null) {
+                    lastCommittingReplica = target;
                     acceptReply(index, reply);
                 } else if (target.equals(replica)) {
                     acceptFailure(StoreFutures.translateFailure(failure));
