@@ -96,7 +96,11 @@ final class LeaderlessReadTest {
 
     @Test
     void aRestartedVoterReportsNoCommitIndexUntilALeaderConfirmsIt() throws IOException {
-        writeRows(store.getReplica(1), 1, 7);
+        // A snapshot gives a restarted node a commit index, which may be below those that it has confirmed.
+        store.stopNodes(1, 2, 3);
+        store.takeSnapshotsOften();
+        store.startAll();
+        var _ = store.writeUntilLogIsPurged(20, 1, 2, 3);
         store.stopNodes(1, 2, 3);
         store.startNodes(1, 2);
 
