@@ -33,7 +33,9 @@ enum FaultKind {
     WRONG_DISK(2),
     FOREIGN_NODE(3),
     FOREIGN_SHARD(3),
-    RANDOM_STEPS(10);
+    RANDOM_STEPS(10),
+    INBOUND_CUT(4),
+    WRONG_CLOCK(4);
 
     private final int weight;
 
@@ -79,6 +81,8 @@ enum FaultKind {
             case FOREIGN_NODE -> IdentityFaults.startForeignNode(context);
             case FOREIGN_SHARD -> IdentityFaults.startForeignShard(context);
             case RANDOM_STEPS -> RandomSteps.runSteps(context);
+            case INBOUND_CUT -> NetworkFaults.dropInboundConnections(context);
+            case WRONG_CLOCK -> ProcessFaults.leadWithWrongClock(context);
         }
     }
 }

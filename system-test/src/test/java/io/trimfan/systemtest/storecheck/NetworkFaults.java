@@ -60,6 +60,18 @@ final class NetworkFaults {
         });
     }
 
+    /** Neither peers nor roots can connect to a node, whose own connections still work. */
+    static void dropInboundConnections(FaultContext context) {
+        StoreNode node = context.drawNode();
+        context.injectFault(Severity.SINGLE, context.describeNode(node), () -> {
+            for (Host other : context.listPeerAndRootHosts(node)) {
+                context.getNetwork().dropConnections(other, node.getHost(), StoreNode.PEER_PORT);
+                context.getNetwork().dropConnections(other, node.getHost(), StoreNode.CLIENT_PORT);
+            }
+            context.sleepBetween(6, 10);
+        });
+    }
+
     /** Cuts every voter off from its peers. The roots still reach them all. */
     static void splitShard(FaultContext context) {
         context.injectFault(Severity.MAJORITY, "every voter", () -> {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** One node on its own host, across its restarts. */
 final class NodeProcess {
@@ -71,6 +72,27 @@ final class NodeProcess {
 
     /** Starts the node with additional {@code options}, unless it is started. */
     void start(String... options) {
+        start(Map.of(), options);
+    }
+
+    /** Starts the node with libfaketime, which shifts its wall clock by {@code offset} until it exits. */
+    void startWithClockOffset(Duration offset) {
+        start(Map.of(
+                "LD_PRELOAD", "/usr/$LIB/faketime/libfaketime.so.1",
+                "FAKETIME", "%+d".formatted(offset.toSeconds()),
+                "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
+    }
+
+    /** Whether libfaketime is loaded. A missing library is only a warning of the dynamic linker. */
+    boolean hasClockOffset() {
+        return Commands.tryProcess(new ProcessBuilder(
+                                "grep", "-q", "libfaketime", "/proc/%d/maps".formatted(process.pid())))
+                        .exitCode()
+                == 0;
+    }
+
+    private void start(Map<String, String> environment, String... options) {
         if (isStarted()) {
             return;
         }
@@ -83,6 +105,7 @@ final class NodeProcess {
                 .putIfAbsent(
                         "TRIMFAN_%s_JAVA_OPTIONS".formatted(arguments.getFirst().toUpperCase(Locale.ROOT)),
                         JAVA_OPTIONS);
+        builder.environment().putAll(environment);
         process = Commands.startProcess(builder.redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(
                         installation.directory.resolve(name + ".log").toFile())));

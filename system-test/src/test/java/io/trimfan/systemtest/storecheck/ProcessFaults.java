@@ -1,10 +1,15 @@
 package io.trimfan.systemtest.storecheck;
 
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Kills, restarts and pauses. */
 final class ProcessFaults {
+    private static final List<Duration> CLOCK_OFFSETS =
+            List.of(Duration.ofSeconds(20), Duration.ofHours(2), Duration.ofDays(30));
+
     private ProcessFaults() {}
 
     static void stopNode(FaultContext context, Consumer<NodeProcess> stop, double minSeconds, double maxSeconds) {
@@ -48,6 +53,30 @@ final class ProcessFaults {
                 () -> context.getStore()
                         .listNodes()
                         .forEach(node -> node.process().kill()));
+    }
+
+    /** Restarts a voter with a clock that is up to 30 days off, and kills up to five other leaders until that voter leads. */
+    static void leadWithWrongClock(FaultContext context) {
+        StoreNode voter = context.drawElement(context.listVotersExcept());
+        Duration offset =
+                context.drawElement(CLOCK_OFFSETS).multipliedBy(context.random().nextBoolean() ? 1 : -1);
+        context.injectFault(Severity.SINGLE, "%+d s on %s".formatted(offset.toSeconds(), voter), () -> {
+            voter.process().terminate();
+            voter.process().startWithClockOffset(offset);
+            context.getStore().waitUntilHealthy();
+            if (!voter.process().hasClockOffset()) {
+                throw new IllegalStateException(
+                        "the fault WRONG_CLOCK needs libfaketime; install the package faketime");
+            }
+            for (int attempt = 0; attempt < 5 && !context.findLeader().equals(voter); attempt++) {
+                context.findLeader().process().kill();
+                context.getStore().startNodes();
+                context.getStore().waitUntilHealthy();
+            }
+            context.printStep("the wrong clock is on " + context.describeNode(voter));
+            context.sleepBetween(5, 8);
+            voter.process().terminate();
+        });
     }
 
     /** One pause in four outlasts every cached row. */
