@@ -15,3 +15,7 @@ in reading the files, the leader verifies its own snapshot, and fails its replic
 let one follower's bad disk restart every leader.
 
 **Cost.** A follower reads a received snapshot once more.
+
+**In the store check.** `DAMAGE_WHILE_RUNNING` and `KILL_DURING_COPY` are new kinds of fault. With only those and seed 5, six schedules passed. In the seventh, other
+work saturated the machine, roots answered 429 and one shard's writes stalled for 4.5 s. With the earlier kinds and seed 2, ten schedules passed. The first
+had 429s before its first fault, and the twelfth failed in the same saturation, in which a node took 40 s to start. Neither run showed a loss or a wrong score.

@@ -14,3 +14,6 @@ up. It is then copied.
 **Rejected.** A checksum alone. A crash of all voters between the two writes would look like damage on each.
 
 **Cost.** One more file, and an fsync per election.
+
+**What failed.** On 2 cores, a test showed two threads writing the copy at once, which restarted the replica: one applied an entry while the other received a
+snapshot. Ratis writes its own file in the same way. The copy's writes are now serialized, and a transfer starts only once the committed entries are applied.

@@ -33,7 +33,8 @@ public final class StoreNode implements AutoCloseable {
     private final ReplicaEvents events;
     private final ReplicaSupervisor supervisor;
     private final LocalReplica replica;
-    private final PeerServer peerServer;
+    private final StoreNodeOptions options;
+    private volatile PeerServer peerServer;
 
     /** Returns once the ports are open. The node joins its store and becomes ready in the background. */
     public StoreNode(StoreNodeOptions options) throws IOException {
@@ -43,6 +44,7 @@ public final class StoreNode implements AutoCloseable {
     @VisibleForTesting
     StoreNode(StoreNodeOptions options, ToLongFunction<DataDirectory> freeBytes, LongSupplier wallClock)
             throws IOException {
+        this.options = options;
         try {
             RocksRuntime.initializeOnce();
             StoreMember self = options.self();
@@ -56,8 +58,8 @@ public final class StoreNode implements AutoCloseable {
             supervisor = new ReplicaSupervisor(
                     options, directory, () -> freeBytes.applyAsLong(directory), wallClock, peers, events);
             replica = new LocalReplica(directory, supervisor, events);
-            peerServer = new PeerServer(options.host(), self.peerPort(), options.credentials(), new PeerHandler());
-            resources.register(peerServer::close);
+            peerServer = startPeerServer();
+            resources.register(this::closePeerPort);
             resources.register(new StoreServer(
                     HostAndPort.fromParts(options.host(), self.port()), options.credentials(), replica)::close);
             StoreGauges.register(registry, tags, supervisor, directory);
@@ -78,6 +80,15 @@ public final class StoreNode implements AutoCloseable {
 
     public ShardReplica getReplica() {
         return replica;
+    }
+
+    private PeerServer startPeerServer() {
+        return new PeerServer(options.host(), options.self().peerPort(), options.credentials(), new PeerHandler());
+    }
+
+    @VisibleForTesting
+    void openPeerPort() {
+        peerServer = startPeerServer();
     }
 
     @VisibleForTesting

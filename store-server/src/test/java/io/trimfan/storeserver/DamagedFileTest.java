@@ -42,15 +42,21 @@ final class DamagedFileTest {
         store.close();
     }
 
+    /** Node 3 may still consider itself the leader for a moment. */
+    private int awaitReachableLeader() {
+        return await().atMost(TestStore.TIMEOUT).until(store::awaitLeader, nodeId -> nodeId != 3);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLeaderDoesNotSpreadItsDamagedSnapshot(boolean isTruncated) throws IOException {
         int rowCount = 300;
         store.setSnapshotBytes(2 << 20);
         store.startAll();
-        store.stopNodes(3);
+        // A restart of node 3 would be a second failure if the leader found its damage first.
+        store.closePeerPort(3);
         long revision = store.writeUntilLogIsPurged(rowCount, 1, 2);
-        int leader = store.awaitLeader();
+        int leader = awaitReachableLeader();
         await().atMost(TestStore.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
             List<Path> tables = store.listFiles(leader, ".*[.]sst").stream()
                     .filter(file -> file.toString().contains("/sm/"))
@@ -68,7 +74,7 @@ final class DamagedFileTest {
             }
         });
 
-        store.startNodes(3);
+        store.openPeerPort(3);
 
         assertThat(readRevisions(store.getReplica(3), rowCount)).containsExactly(revision);
         assertThat(store.fetchMetric(3, "replica_restarts_total")).isZero();
@@ -78,17 +84,17 @@ final class DamagedFileTest {
     @Test
     void aLeaderThatCannotReadItsLogIsReplaced() throws IOException {
         store.startAll();
-        store.stopNodes(3);
+        store.closePeerPort(3);
         // Each write fills a segment, and the leader keeps only two of them in memory.
         for (long revision = 1; revision <= 6; revision++) {
             writeRows(store.getReplica(1), 9000, revision);
         }
-        int leader = store.awaitLeader();
+        int leader = awaitReachableLeader();
         for (Path segment : store.listFiles(leader, "log_[0-9]+-[0-9]+")) {
             flipBit(segment, Files.size(segment) / 2);
         }
 
-        store.startNodes(3);
+        store.openPeerPort(3);
 
         assertThat(readRevisions(store.getReplica(3), ROW_COUNT)).containsExactly(6L);
         assertThat(readRevisions(store.getReplica(leader), ROW_COUNT)).containsExactly(6L);

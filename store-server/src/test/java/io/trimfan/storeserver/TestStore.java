@@ -182,6 +182,10 @@ public final class TestStore implements AutoCloseable {
         nodes.get(nodeId).closePeerPort();
     }
 
+    void openPeerPort(int nodeId) {
+        nodes.get(nodeId).openPeerPort();
+    }
+
     public void awaitWritable(int... nodeIds) {
         IntStream.of(nodeIds).forEach(nodeId -> awaitStatus(nodeId, NodeStatus::writable));
     }

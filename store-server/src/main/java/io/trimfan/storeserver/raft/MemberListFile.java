@@ -26,8 +26,8 @@ final class MemberListFile {
         copyFile = groupDirectory.resolve("members");
     }
 
-    /** Follows each of Ratis's own writes. */
-    void saveCopy(LogEntryProto entry) throws IOException {
+    /** Follows each of Ratis's own writes, which come from several threads. */
+    synchronized void saveCopy(LogEntryProto entry) throws IOException {
         writeFile(copyFile, prependChecksum(entry.toByteArray()));
     }
 

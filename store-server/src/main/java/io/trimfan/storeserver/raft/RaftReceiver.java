@@ -86,6 +86,12 @@ public final class RaftReceiver {
                 var _ = division.getRaftLog()
                         .updateCommitIndex(snapshotEntry.getIndex(), request.getLeaderTerm(), false);
             }
+            if (request.getSnapshotChunk().getRequestIndex() == 0
+                    && division.getInfo().getLastAppliedIndex()
+                            < division.getRaftLog().getLastCommittedIndex()) {
+                // Applying an entry and receiving a chunk both write the members, through the same temporary file.
+                throw new IOException("committed entries are still being applied");
+            }
             return server.installSnapshot(request).toByteArray();
         });
     }
