@@ -61,6 +61,7 @@ public final class ReportBuilder {
         violations.addAll(tally.describeViolations());
         violations.addAll(observation.errors());
         double floorCompleteFraction = checkCompleteness();
+        checkOverloadLatency();
         double rollbackSeconds = checkRollbacks();
         List<Report.Second> timeline = buildTimeline();
         Report.ByteCounts bytes = checkLeaves(trimming);
@@ -122,13 +123,8 @@ public final class ReportBuilder {
 
     private double checkCompleteness() {
         List<Interval> exclusions = addOverloadAndRecovery(trial.outages());
-        double deadlineSeconds = trial.workload().traffic().deadlineMillis() / 1000.0;
         List<Outcome> counted = outcomes.stream()
-                .filter(outcome -> {
-                    double sentAt = trial.origin() + outcome.scheduledAt();
-                    return exclusions.stream()
-                            .noneMatch(exclusion -> exclusion.overlaps(sentAt, sentAt + deadlineSeconds));
-                })
+                .filter(outcome -> !overlapsAny(outcome, exclusions))
                 .toList();
         double fraction = computeCompleteFraction(counted);
         if (fraction < COMPLETENESS_FLOOR) {
@@ -138,6 +134,34 @@ public final class ReportBuilder {
             violations.add("no response had a result to check");
         }
         return fraction;
+    }
+
+    /** Overload excuses a refusal or a listed gap, but no delay. */
+    private void checkOverloadLatency() {
+        List<Interval> overloads = addOverloadAndRecovery(List.of());
+        List<Interval> outages = Lists.transform(trial.outages(), outage -> outage.extendBy(RECOVERY_SECONDS));
+        double deadlineMillis = trial.workload().traffic().deadlineMillis();
+        List<Outcome> counted = outcomes.stream()
+                .filter(outcome -> overlapsAny(outcome, overloads) && !overlapsAny(outcome, outages))
+                .toList();
+        List<Outcome> late = counted.stream()
+                .filter(outcome -> outcome.latencyMillis() > deadlineMillis)
+                .toList();
+        if (late.size() > (1 - COMPLETENESS_FLOOR) * counted.size()) {
+            long driverCount = late.stream()
+                    .filter(outcome -> outcome.latencyMillis() - outcome.sendDelayMillis() <= deadlineMillis)
+                    .count();
+            violations.add(
+                    ("%d of %d requests under overload were neither answered nor refused within the deadline, expected at"
+                                    + " most 0.1%%; %d of them only because the driver sent them late, which more cores for the driver prevent")
+                            .formatted(late.size(), counted.size(), driverCount));
+        }
+    }
+
+    private boolean overlapsAny(Outcome outcome, List<Interval> intervals) {
+        double sentAt = trial.origin() + outcome.scheduledAt();
+        double dueAt = sentAt + trial.workload().traffic().deadlineMillis() / 1000.0;
+        return intervals.stream().anyMatch(interval -> interval.overlaps(sentAt, dueAt));
     }
 
     private double checkRollbacks() {

@@ -124,6 +124,16 @@ class ReportBuilderTest {
         assertViolation("expected at least 99.9%");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"LATE", "TIMED_OUT", "REFUSED"})
+    void lateOutcomesFailUnderOverloadUnlessAnOutageExplainsThem(Kind kind) {
+        trial.setOutcomes(90, 100, Kind.REFUSED);
+        trial.setOutcomes(95, 95.095, kind, 500);
+        assertViolation("requests under overload were neither answered nor refused within the deadline");
+        trial.outages.add(new Interval("pause root", 95, 96));
+        assertThat(trial.buildReport().violations()).isEmpty();
+    }
+
     @Test
     void excessBytesFailUnlessAFaultExplainsThem() {
         trial.leafIntervals.add(new LeafInterval("p0-1", "p0", 40, 41, FIFTH_OF_LEAF_BYTES, 0, 0));

@@ -50,9 +50,13 @@ public final class TrialFixture {
 
     /** Changes the kind of the requests scheduled in {@code [start, end)}. */
     public void setOutcomes(double start, double end, Outcome.Kind kind) {
+        setOutcomes(start, end, kind, kind == Outcome.Kind.LATE || kind == Outcome.Kind.TIMED_OUT ? 500 : 5);
+    }
+
+    void setOutcomes(double start, double end, Outcome.Kind kind, float latencyMillis) {
         tally.outcomes()
                 .replaceAll(outcome -> outcome.scheduledAt() >= start && outcome.scheduledAt() < end
-                        ? new Outcome(outcome.scheduledAt(), 0, 500, kind, REQUIRED_BYTES, 0)
+                        ? new Outcome(outcome.scheduledAt(), 0, latencyMillis, kind, REQUIRED_BYTES, 0)
                         : outcome);
     }
 
