@@ -42,6 +42,9 @@ public final class AdmissionController {
     /** A request waits for its worker to start, after its fetch, and for its partitions' two round trips. */
     private static final int WORKER_WAITS_PER_REQUEST = 4;
 
+    /** With fewer requests in progress, a late response is due to a pause or to its own size, and no refusal would help. */
+    static final int MIN_LOADED_REQUEST_COUNT = 8;
+
     private final LongSupplier clock;
     private final RowMemory rowMemory;
     private final LinkBacklog linkBacklog;
@@ -118,6 +121,10 @@ public final class AdmissionController {
         return clock.getAsLong();
     }
 
+    synchronized boolean isUnderLoad() {
+        return activeCount >= MIN_LOADED_REQUEST_COUNT || isOverloaded();
+    }
+
     synchronized boolean tryStartRequest(long cost) {
         if (!hasCapacity()) {
             return false;
@@ -138,9 +145,10 @@ public final class AdmissionController {
      * A request that is not {@code complete} may have waited for a timeout, which says nothing about queues.
      *
      * @param encodingNanos the time from the end of scoring until an API thread had encoded the response
+     * @param starved whether the request has failed by waiting for the root's threads
      */
     synchronized void finishRequest(
-            RequestPermit.Share share, long workerWaitNanos, long encodingNanos, boolean complete) {
+            RequestPermit.Share share, long workerWaitNanos, long encodingNanos, boolean complete, boolean starved) {
         long nowNanos = getNanoTime();
         cancelRequest(share);
         // An API thread that is short of CPU reads bodies late too, so then the upload's time was not the client's.
@@ -148,6 +156,9 @@ public final class AdmissionController {
             return;
         }
         workerQueue.recordLatency(Math.max(WORKER_WAITS_PER_REQUEST * workerWaitNanos, encodingNanos));
+        if (starved) {
+            workerQueue.recordStarvation();
+        }
         if (complete) {
             responseQueue.recordLatency(nowNanos - share.startNanos());
         }

@@ -12,7 +12,7 @@ import java.util.Arrays;
  *
  * <p>Such a stage has a <i>standing queue</i>: even its quickest answer is late, for a long time, and ever later. A slow replica
  * or a stalled connection delays only some answers, a pause delays them briefly, a slow stage by a constant time, and a dead
- * one gives none.
+ * one gives none. Answers that no request waited for need not be ever later, since all roots share the store's queue.
  */
 public final class QueueMonitor {
     /** Longer than a busy host stalls a machine, and short enough that the backlog of twice the capacity drains in a second. */
@@ -37,6 +37,27 @@ public final class QueueMonitor {
     private static final double MAX_GROWTH_RATE = 1.5;
 
     private static final long BASE_TIME_CONSTANT_NANOS = SECONDS.toNanos(3);
+
+    /** While every answer is overdue, at most this part of the timeout counts as the base latency. */
+    private static final double MAX_OVERDUE_BASE_SHARE = 0.125;
+
+    /** Twice the store's read timeout. Refusals drain any queue sooner, so a stage that stays overdue for longer is merely slow. */
+    private static final long MAX_DRAIN_NANOS = SECONDS.toNanos(10);
+
+    /** A queue whose delay falls faster than this, relative to the time that passes, is the backlog of a pause. */
+    private static final double MIN_DRAIN_RATE = 0.5;
+
+    /** A saturated store fails many fetches, so its overdue answers can be this far apart. A longer gap is an outage. */
+    private static final long MAX_GAP_NANOS = SECONDS.toNanos(1);
+
+    /** A stage is also a bottleneck if it has starved this share of the requests in {@link #MIN_STARVED_WINDOW_COUNT} windows. */
+    private static final double MIN_STARVED_SHARE = 0.1;
+
+    /** A pause starves the requests of at most two windows. */
+    private static final int MIN_STARVED_WINDOW_COUNT = 4;
+
+    /** Bursts leave some windows unaffected, so this many of those cancel one starved window. */
+    private static final int STARVED_WINDOW_WEIGHT = 3;
 
     /** The statistics are those of a window's latest samples. */
     private static final int MAX_SAMPLE_COUNT = 128;
@@ -65,6 +86,17 @@ public final class QueueMonitor {
     @GuardedBy("this")
     private boolean hadExpiryInPreviousWindow;
 
+    @GuardedBy("this")
+    private long overdueSampleCount;
+
+    /** The length of the windows without answers since the latest overdue one. */
+    @GuardedBy("this")
+    private long gapNanos;
+
+    /** For how long answers have been overdue, less the time for which they were not, so that a rare cache hit does not reset it. */
+    @GuardedBy("this")
+    private long overdueNanos;
+
     /** The usual latency outside overload. NaN before the first sample. */
     @GuardedBy("this")
     private double baseNanos = Double.NaN;
@@ -84,6 +116,12 @@ public final class QueueMonitor {
     @GuardedBy("this")
     private boolean bottleneck;
 
+    @GuardedBy("this")
+    private int starvedCount;
+
+    @GuardedBy("this")
+    private int starvationScore;
+
     QueueMonitor(boolean measuresWait) {
         this.measuresWait = measuresWait;
     }
@@ -93,10 +131,24 @@ public final class QueueMonitor {
         samples[(int) (sampleCount++ % MAX_SAMPLE_COUNT)] = latencyNanos;
     }
 
+    /** Records an answer that is overdue if {@code latencyNanos} exceeds {@code maxWaitNanos}. */
+    public synchronized void recordLatency(long latencyNanos, long maxWaitNanos) {
+        recordLatency(latencyNanos);
+        overdueSampleCount += latencyNanos > maxWaitNanos ? 1 : 0;
+    }
+
     /** Records an answer that says that the work expired in a queue. That queue would have grown otherwise. */
     public synchronized void recordExpiry(long latencyNanos) {
         recordLatency(latencyNanos);
         hasExpiry = true;
+    }
+
+    /**
+     * Records that the latest sample's request has failed by waiting. A queue that lets new requests go first, or that empties by
+     * expiry, always has some quick samples, so it never looks like a standing one.
+     */
+    synchronized void recordStarvation() {
+        starvedCount++;
     }
 
     /** Whether the stage has had a standing queue in the latest window, or at any time during the present overload. */
@@ -108,26 +160,58 @@ public final class QueueMonitor {
     synchronized Delay closeWindow(ResponseWindow window, boolean limited) {
         bottleneck &= limited;
         if (sampleCount == 0) {
-            resetStandingQueue();
-            return Delay.NONE;
+            return closeEmptyWindow(window);
         }
         int keptCount = (int) Math.min(sampleCount, MAX_SAMPLE_COUNT);
         Arrays.sort(samples, 0, keptCount);
         double minNanos = (double) samples[0];
         double medianNanos = (samples[(keptCount - 1) / 2] + samples[keptCount / 2]) / 2.0;
-        double growthRate = (minNanos - previousMinNanos) / window.getLengthNanos();
+        double growthRate = (minNanos - previousMinNanos) / (gapNanos + window.getLengthNanos());
         baseNanos = measuresWait ? 0 : estimateBaseNanos(window, limited, minNanos, medianNanos, growthRate);
+        long netOverdueCount = 2 * overdueSampleCount - sampleCount;
+        long changeNanos = (gapNanos + window.getLengthNanos()) * netOverdueCount / sampleCount;
+        overdueNanos = Math.clamp(overdueNanos + changeNanos, 0, 2 * MAX_DRAIN_NANOS);
+        if (overdueSampleCount == sampleCount && overdueNanos < MAX_DRAIN_NANOS && growthRate > -MIN_DRAIN_RATE) {
+            // Other roots may have filled the queue before this one measured its base, and a full queue does not grow.
+            baseNanos = Math.min(baseNanos, MAX_OVERDUE_BASE_SHARE * window.getTimeoutNanos());
+            hasExpiry = true;
+        }
         Delay delay = new Delay(medianNanos - baseNanos, minNanos - baseNanos);
         if (delay.minNanos > window.getStandingDelayNanos()) {
             bottleneck |= extendStandingQueue(window, delay, growthRate);
         } else {
             resetStandingQueue();
         }
+        bottleneck |= updateStarvation(window);
         previousMinNanos = minNanos;
         sampleCount = 0;
+        overdueSampleCount = 0;
+        gapNanos = 0;
         hadExpiryInPreviousWindow = hasExpiry;
         hasExpiry = false;
         return delay;
+    }
+
+    @GuardedBy("this")
+    private boolean updateStarvation(ResponseWindow window) {
+        int maxScore = MIN_STARVED_WINDOW_COUNT * STARVED_WINDOW_WEIGHT;
+        // The backlog of a pause drains without arrivals.
+        boolean starved = starvedCount >= MIN_STARVED_SHARE * sampleCount && window.hasArrival();
+        starvationScore = Math.clamp(starvationScore + (starved ? STARVED_WINDOW_WEIGHT : -1), 0, maxScore);
+        starvedCount = 0;
+        return starvationScore == maxScore;
+    }
+
+    @GuardedBy("this")
+    private Delay closeEmptyWindow(ResponseWindow window) {
+        gapNanos += window.getLengthNanos();
+        if (overdueNanos > 0 && gapNanos < MAX_GAP_NANOS) {
+            return new Delay(previousMinNanos - baseNanos, previousMinNanos - baseNanos);
+        }
+        gapNanos = 0;
+        overdueNanos = 0;
+        resetStandingQueue();
+        return Delay.NONE;
     }
 
     @GuardedBy("this")

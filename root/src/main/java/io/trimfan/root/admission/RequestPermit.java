@@ -58,6 +58,12 @@ public final class RequestPermit implements Permit {
     @GuardedBy("this")
     private OptionalLong scoredNanos = OptionalLong.empty();
 
+    @GuardedBy("this")
+    private boolean startedUnderLoad;
+
+    @GuardedBy("this")
+    private boolean hasLargeRows;
+
     RequestPermit(AdmissionController controller, RowMemory rowMemory) {
         this.controller = controller;
         admissionNanos = controller.getNanoTime();
@@ -86,8 +92,9 @@ public final class RequestPermit implements Permit {
 
     /** Whether the request's rows exceed the buffers of a worker, judging by its connection's recent ones. */
     public synchronized boolean hasLargeRows(ScoreQuery query, Catalog catalog) {
-        return rowMemory.estimateRowBytes(rowSize, catalog, query.candidateIds().length)
+        hasLargeRows = rowMemory.estimateRowBytes(rowSize, catalog, query.candidateIds().length)
                 > RowMemory.WORKER_BUFFER_BYTES;
+        return hasLargeRows;
     }
 
     /** Takes the share of a decoded request, or throws {@link Code#RESOURCE_EXHAUSTED}. */
@@ -101,6 +108,7 @@ public final class RequestPermit implements Permit {
             memory.close();
             throw createOverloadError();
         }
+        startedUnderLoad = controller.isUnderLoad();
         share = new Share(
                 bodyNanos, timeoutNanos, bodyNanos - admissionNanos > timeoutNanos / 2, cost, partitionCount, memory);
     }
@@ -135,13 +143,38 @@ public final class RequestPermit implements Permit {
     }
 
     @Override
+    public synchronized void checkDeadline() {
+        if (share != null && wasUnderLoad() && controller.getNanoTime() - admissionNanos > share.timeoutNanos) {
+            throw new TrimfanException(
+                    Code.RESOURCE_EXHAUSTED, "the root is overloaded, and has missed the deadline; retry later");
+        }
+    }
+
+    @Override
     public synchronized void release() {
         if (share != null) {
             share.memory.close();
             long nowNanos = controller.getNanoTime();
-            controller.finishRequest(share, maxWorkerWaitNanos, nowNanos - scoredNanos.orElse(nowNanos), isComplete);
+            long encodingNanos = nowNanos - scoredNanos.orElse(nowNanos);
+            controller.finishRequest(
+                    share, maxWorkerWaitNanos, encodingNanos, isComplete, isStarved(share, encodingNanos, nowNanos));
             share = null;
         }
+    }
+
+    /** Whether the request has failed by waiting for the root's threads. Large rows wait for a worker of their own. */
+    @GuardedBy("this")
+    private boolean isStarved(Share finished, long encodingNanos, long nowNanos) {
+        long timeoutNanos = Math.max(finished.timeoutNanos, ScoreQuery.DEFAULT_TIMEOUT.toNanos());
+        return (!isComplete || nowNanos - finished.startNanos > timeoutNanos)
+                && maxWorkerWaitNanos + encodingNanos > timeoutNanos / 4
+                && !hasLargeRows
+                && wasUnderLoad();
+    }
+
+    @GuardedBy("this")
+    private boolean wasUnderLoad() {
+        return startedUnderLoad || controller.isUnderLoad();
     }
 
     private static TrimfanException createOverloadError() {

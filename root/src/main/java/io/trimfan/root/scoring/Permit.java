@@ -15,6 +15,13 @@ public interface Permit {
     /** Estimates the request's memory from its own connection's rows, so that another's large rows cannot get it refused. */
     default void useRowSize(RecentRowSize connectionRowSize) {}
 
+    /**
+     * Call before a response is encoded, and before it is sent.
+     *
+     * @throws io.trimfan.core.TrimfanException if the root's load has made the response late
+     */
+    default void checkDeadline() {}
+
     /** Returns the share. Idempotent, so every path that abandons a request may call it. */
     void release();
 }

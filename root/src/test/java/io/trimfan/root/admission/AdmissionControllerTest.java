@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionControllerTest {
     private static final long TIMEOUT_NANOS = ScoreQuery.DEFAULT_TIMEOUT.toNanos();
@@ -226,6 +228,42 @@ class AdmissionControllerTest {
         assertThat(controller.isOverloaded()).isFalse();
         assertThat(Stream.generate(this::startRequest).limit(AdmissionController.MAX_REQUEST_COUNT))
                 .doesNotContainNull();
+    }
+
+    /** New requests overtake those that have waited long, so every window has quick ones. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "6, true"})
+    void repeatedStarvationOfSomeRequestsIsOverload(int burstCount, boolean expectedOverload) {
+        for (int burst = 0; burst < burstCount && !controller.isOverloaded(); burst++) {
+            List<RequestPermit> permits =
+                    Stream.generate(this::startRequest).limit(16).toList();
+            nowNanos += TIMEOUT_NANOS * 7 / 8;
+            for (int index = 0; index < permits.size(); index++) {
+                boolean starved = index % 4 == 0;
+                permits.get(index).recordWorkerWait(starved ? TIMEOUT_NANOS * 7 / 8 : 0);
+                permits.get(index).finishScoring(!starved);
+            }
+        }
+
+        assertThat(controller.isOverloaded()).isEqualTo(expectedOverload);
+    }
+
+    @Test
+    void lateResponseIsRefusedOnlyUnderLoad() {
+        RequestPermit lone = startRequest();
+        nowNanos += TIMEOUT_NANOS + 1;
+        lone.checkDeadline();
+        lone.release();
+
+        List<RequestPermit> permits = Stream.generate(this::startRequest)
+                .limit(AdmissionController.MIN_LOADED_REQUEST_COUNT)
+                .toList();
+        nowNanos += TIMEOUT_NANOS;
+        permits.forEach(RequestPermit::checkDeadline);
+        nowNanos++;
+        assertThat(permits)
+                .allSatisfy(permit ->
+                        assertThatThrownBy(permit::checkDeadline).hasMessageContaining("missed the deadline"));
     }
 
     @Test

@@ -58,6 +58,7 @@ public final class FakeScoringService implements ScoringService {
     volatile Runnable catalogReadListener = () -> {};
     volatile boolean ready = true;
     volatile boolean overloaded;
+    volatile Runnable deadlineCheck = () -> {};
     volatile boolean catalogCurrent = true;
     volatile RootStatus status = SampleStatus.createStatus("r0");
     volatile Function<ScoreQuery, CompletableFuture<ScoreResult>> responder =
@@ -106,6 +107,11 @@ public final class FakeScoringService implements ScoringService {
             @Override
             public long getAdmissionNanos() {
                 return admissionNanos;
+            }
+
+            @Override
+            public void checkDeadline() {
+                deadlineCheck.run();
             }
 
             @Override

@@ -21,6 +21,7 @@ import io.trimfan.api.v1.FeatureColumn;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.feature.Feature;
@@ -42,6 +43,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -172,6 +174,23 @@ class ScoreApiTest extends AbstractApiTest {
         assertThat(api.fetchPath("/metrics").body())
                 .contains(
                         "trimfan_api_errors_total{code=\"RESOURCE_EXHAUSTED\",method=\"Score\",protocol=\"json\"} 2.0");
+    }
+
+    @Test
+    void responseThatBecomesLateWhileItIsEncodedIsRefused() {
+        AtomicInteger checkCount = new AtomicInteger();
+        api.service.deadlineCheck = () -> {
+            if (checkCount.incrementAndGet() == 2) {
+                throw new TrimfanException(TrimfanException.Code.RESOURCE_EXHAUSTED, "missed the deadline");
+            }
+        };
+
+        assertError(
+                api.postJson("/v1/score", "{\"user_id\":1,\"candidate_ids\":[1]}"),
+                429,
+                "RESOURCE_EXHAUSTED",
+                "missed the deadline");
+        assertThat(api.fetchPath("/metrics").body()).contains("trimfan_api_late_responses_total 1.0");
     }
 
     @Test

@@ -69,7 +69,7 @@ public final class ScoreHandler {
                 .description("Responses that list a missing partition")
                 .register(registry);
         lateResponses = Counter.builder("trimfan.api.late.responses")
-                .description("Responses that were encoded after their deadline")
+                .description("Responses that were encoded after their deadline, or refused for being late")
                 .register(registry);
     }
 
@@ -111,8 +111,10 @@ public final class ScoreHandler {
         return service.score(query, permit)
                 .thenApplyAsync(
                         result -> {
+                            checkDeadline(permit, HttpData.empty());
                             ScoreReply reply = ScoreReply.of(arguments, result, List.of());
                             HttpData response = codec.encodeScoreResponse(reply, context.alloc());
+                            checkDeadline(permit, response);
                             RequestTiming timing = new RequestTiming(
                                     permit.getAdmissionNanos(),
                                     bodyNanos,
@@ -128,6 +130,17 @@ public final class ScoreHandler {
                             });
                         },
                         context.eventLoop().withoutContext());
+    }
+
+    /** Closes {@code response} if a refusal replaces it. */
+    private void checkDeadline(Permit permit, HttpData response) {
+        try {
+            permit.checkDeadline();
+        } catch (TrimfanException e) {
+            response.close();
+            lateResponses.increment();
+            throw e;
+        }
     }
 
     private static Channel getChannel(ServiceRequestContext context) {
