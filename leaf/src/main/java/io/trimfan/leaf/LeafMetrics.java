@@ -10,7 +10,6 @@ import io.trimfan.node.VersionMeters;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.RejectionReason;
-import io.trimfan.transport.Message.ScoreRequest;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -58,9 +57,10 @@ public final class LeafMetrics {
         // These two recur at a fixed rate, whatever the traffic.
         boolean isHeartbeat = message instanceof Ping || message instanceof Message.CatalogRequest;
         (isHeartbeat ? heartbeatBytes : receivedBytes).increment(frameLength);
-        if (message instanceof ScoreRequest request) {
-            requiredBytes.increment(request.requiredBytes());
-        }
+    }
+
+    void recordRequiredBytes(int byteCount) {
+        requiredBytes.increment(byteCount);
     }
 
     void recordScores(ModelVersion name, int rowCount, long elapsedNanos) {

@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,10 @@ public final class LeafSession implements LinkListener {
     private int protocolVersion;
     private long lastScoringNanos;
     private long lastQueueNanos;
+
+    /** When the incomplete frame began to arrive, or its progress was last reported. */
+    private OptionalLong partialFrameNanos = OptionalLong.empty();
+
     private @Nullable ServingState announcedState;
     private @Nullable Signature unionSignature;
     private @Nullable Signature signatureWithinUnion;
@@ -89,6 +94,7 @@ public final class LeafSession implements LinkListener {
     @Override
     public void onMessage(Message message, int frameLength) {
         idle = false;
+        partialFrameNanos = OptionalLong.empty();
         metrics.recordFrame(message, frameLength);
         ServingState state = announcedState;
         if (state == null) {
@@ -117,10 +123,25 @@ public final class LeafSession implements LinkListener {
     }
 
     @Override
+    public void onPartialFrame() {
+        if (announcedState == null || protocolVersion < Message.PROGRESS_PROTOCOL_VERSION) {
+            return;
+        }
+        long nowNanos = getNanoTime();
+        if (partialFrameNanos.isEmpty()) {
+            partialFrameNanos = OptionalLong.of(nowNanos);
+        } else if (nowNanos - partialFrameNanos.getAsLong() >= ProgressReporter.MAX_INTERVAL_NANOS) {
+            partialFrameNanos = OptionalLong.of(nowNanos);
+            getLink().send(new Message.Progress());
+        }
+    }
+
+    @Override
     public void onClose(@Nullable Throwable cause) {
         unsubscribe.run();
         if (link != null) {
             roots.removeConnection(link);
+            getProgressReporter().removeLink(link);
         }
         if (idleCheck != null) {
             idleCheck.cancel();
@@ -147,6 +168,9 @@ public final class LeafSession implements LinkListener {
             refuseConnection("the address belongs to " + models.getIdentity());
         } else {
             getLink().send(new Welcome(protocolVersion, models.getIdentity()));
+            if (protocolVersion >= Message.PROGRESS_PROTOCOL_VERSION) {
+                getProgressReporter().addLink(getLink());
+            }
             unsubscribe = models.addListener(() -> getLink().getScheduler().execute(this::announceState));
             announceState();
         }
@@ -195,11 +219,23 @@ public final class LeafSession implements LinkListener {
         long delayNanos = queueDelay.recordFrame(request.sentNanos(), startNanos);
         BusyPeriod busyPeriod = roots.getBusyPeriod();
         lastQueueNanos = Math.min(delayNanos, busyPeriod.startFrame(startNanos));
+        getProgressReporter().startFrame(request.timeoutMicros(), startNanos);
         boolean expired = delayNanos > MICROSECONDS.toNanos(request.timeoutMicros());
         Message answer =
                 expired ? rejectRequest(request, RejectionReason.EXPIRED) : answerRequest(request, state, startNanos);
         getLink().send(answer);
+        metrics.recordRequiredBytes(countRequiredBytes(request, answer));
         busyPeriod.finishFrame(getNanoTime());
+    }
+
+    /** A reuse payload counts with its measured size, in the exchange that scores it. */
+    private int countRequiredBytes(ScoreRequest request, Message answer) {
+        return switch (answer) {
+            case ScoreReply reply
+            when request.requiredBytes() > 0 && reply.requiredBytes() > 0 -> reply.requiredBytes();
+            case MissingRows _ when protocolVersion >= Message.REQUIRED_BYTES_PROTOCOL_VERSION -> 0;
+            default -> request.requiredBytes();
+        };
     }
 
     private Message answerRequest(ScoreRequest request, ServingState state, long startNanos) {
@@ -227,13 +263,13 @@ public final class LeafSession implements LinkListener {
         MemorySegment payload = request.payload().asSegment();
         if (!request.reusesRows()) {
             TiledBatch batch = model.wrapPayload(payloadSignature, payload, request.rowCount());
-            return createReply(request, model, scoreBatch(model, batch), null, startNanos);
+            return createReply(request, model, scoreBatch(model, batch), null, 0, startNanos);
         }
         ReuseDecoder.Result result =
                 rows.assembleBatch(payloadSignature, payload, request.rowCount(), batch -> scoreBatch(model, batch));
         return switch (result) {
             case ReuseDecoder.Scored scored ->
-                createReply(request, model, scored.scores(), scored.report(), startNanos);
+                createReply(request, model, scored.scores(), scored.report(), scored.requiredBytes(), startNanos);
             case ReuseDecoder.MissingRows missing ->
                 new MissingRows(request.requestId(), missing.rows(), missing.report());
         };
@@ -241,13 +277,19 @@ public final class LeafSession implements LinkListener {
 
     private float[] scoreBatch(LoadedModel model, TiledBatch batch) {
         long startNanos = getNanoTime();
+        batch.setProgressListener(getProgressReporter());
         float[] scores = model.scoreBatch(batch, metrics, startNanos);
         lastScoringNanos = getNanoTime() - startNanos;
         return scores;
     }
 
     private Message createReply(
-            ScoreRequest request, LoadedModel model, float[] scores, @Nullable CacheReport report, long startNanos) {
+            ScoreRequest request,
+            LoadedModel model,
+            float[] scores,
+            @Nullable CacheReport report,
+            long requiredBytes,
+            long startNanos) {
         ModelVersion name = model.getName();
         metrics.recordScores(name, scores.length, getNanoTime() - startNanos);
         return new ScoreReply(
@@ -258,7 +300,8 @@ public final class LeafSession implements LinkListener {
                 scores,
                 report,
                 protocolVersion < Message.USER_CANARY_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastScoringNanos),
-                protocolVersion < Message.DELTA_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastQueueNanos));
+                protocolVersion < Message.DELTA_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastQueueNanos),
+                protocolVersion < Message.REQUIRED_BYTES_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(requiredBytes));
     }
 
     private Message rejectRequest(ScoreRequest request, RejectionReason reason) {
@@ -273,6 +316,10 @@ public final class LeafSession implements LinkListener {
             idle = true;
             idleCheck = getLink().getScheduler().schedule(IDLE_TIMEOUT_NANOS, this::closeIfIdle);
         }
+    }
+
+    private ProgressReporter getProgressReporter() {
+        return roots.getProgressReporter(getLink().getScheduler());
     }
 
     private long getNanoTime() {

@@ -170,6 +170,7 @@ final class LeafWarmUp implements LinkListener {
         for (Message message : List.of(
                 new Message.Standby(MINIMAL_MODEL.getStandbyAnnouncement()),
                 new Message.Standby(null),
+                new Message.Progress(),
                 new Message.PauseNotice(false))) {
             MessageCodec.encode(message).joinBuffers().release();
         }

@@ -7,8 +7,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
  * clock on receipt and the root's on sending is a constant offset plus the delay, so its minimum is the offset.
  */
 final class QueueDelayEstimator {
-    /** The minimum rises by 1% of elapsed time, which outpaces any drift between the clocks. */
-    private static final int DRIFT_DIVISOR = 100;
+    /** The minimum rises by 0.1% of elapsed time, twice the drift that NTP allows. A higher rate would hide a standing queue. */
+    private static final int DRIFT_DIVISOR = 1000;
 
     private boolean calibrated;
     private long offsetNanos;

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.Message.Acknowledgement;
 import io.trimfan.transport.Message.PauseNotice;
+import io.trimfan.transport.Scheduler;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -20,10 +21,16 @@ public final class RootConnections {
 
     private final Map<Link, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
     private final Map<Thread, BusyPeriod> busyPeriods = new ConcurrentHashMap<>();
+    private final Map<Thread, ProgressReporter> progressReporters = new ConcurrentHashMap<>();
 
     /** Returns the period that all connections of the calling thread share. */
     BusyPeriod getBusyPeriod() {
         return busyPeriods.computeIfAbsent(Thread.currentThread(), _ -> new BusyPeriod());
+    }
+
+    /** Returns the reporter that all connections of the calling thread share. */
+    ProgressReporter getProgressReporter(Scheduler scheduler) {
+        return progressReporters.computeIfAbsent(Thread.currentThread(), _ -> new ProgressReporter(scheduler));
     }
 
     void addConnection(Link link, Acknowledgement acknowledgement) {

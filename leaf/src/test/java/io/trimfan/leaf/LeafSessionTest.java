@@ -30,6 +30,7 @@ import io.trimfan.transport.Message.SignatureMismatch;
 import io.trimfan.transport.Message.Standby;
 import io.trimfan.transport.Payload;
 import io.trimfan.transport.ProtocolException;
+import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeafSessionTest {
     private static final LeafIdentity IDENTITY = new LeafIdentity("cluster", "p0", "p0-0");
@@ -237,6 +239,58 @@ class LeafSessionTest {
         scheduler.advanceToMillis(40);
 
         assertThat(link.getLatest(ScoreReply.class).queueNanos()).isEqualTo(2 * frameNanos);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Message.PROGRESS_PROTOCOL_VERSION - 1, Message.PROGRESS_PROTOCOL_VERSION})
+    void longFrameReportsProgressOnOtherConnectionsOfItsThread(int protocolVersion) {
+        // Every reading of this clock takes a whole interval.
+        Scheduler slowScheduler = new Scheduler() {
+            private long nowNanos;
+
+            @Override
+            public long getNanoTime() {
+                nowNanos += ProgressReporter.MAX_INTERVAL_NANOS;
+                return nowNanos;
+            }
+
+            @Override
+            public void execute(Runnable action) {
+                scheduler.execute(action);
+            }
+
+            @Override
+            public ScheduledTask schedule(long delayNanos, Runnable action) {
+                return scheduler.schedule(delayNanos, action);
+            }
+        };
+        var _ = roots.getProgressReporter(slowScheduler);
+        FakeLink otherLink = new FakeLink(scheduler);
+        LeafSession other =
+                new LeafSession(models, rows, roots, CatalogSource.NONE, CREDENTIALS, new LeafMetrics(meters));
+        other.onOpen(otherLink);
+        other.onMessage(new Hello(1, protocolVersion, IDENTITY, TOKEN), 0);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
+
+        assertScore(sendRequest(LIKES, ANY_VERSION, 5), "v1", 5);
+
+        assertThat(link.getMessages()).contains(new Message.Progress());
+        assertThat(otherLink.getMessages().contains(new Message.Progress()))
+                .isEqualTo(protocolVersion == Message.PROGRESS_PROTOCOL_VERSION);
+    }
+
+    @Test
+    void onlyFrameThatArrivesSlowlyReportsProgress() {
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
+        session.onPartialFrame();
+        sendRequest(LIKES, ANY_VERSION, 5);
+        scheduler.advanceToMillis(100);
+        session.onPartialFrame();
+        assertThat(link.getMessages()).doesNotContain(new Message.Progress());
+
+        scheduler.advanceToMillis(120);
+        session.onPartialFrame();
+        assertThat(link.getMessages()).endsWith(new Message.Progress());
     }
 
     private void completeHandshake(int protocolVersion) {

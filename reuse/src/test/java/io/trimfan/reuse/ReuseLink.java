@@ -139,7 +139,10 @@ final class ReuseLink {
                     return new float[0];
                 });
         BitSet missingRows = new BitSet();
-        if (result instanceof ReuseDecoder.Scored) {
+        if (result instanceof ReuseDecoder.Scored scored) {
+            // The plain payload has one bit set for all scopes, so it rounds differently.
+            assertThat(scored.requiredBytes()).isBetween(plain.getRequiredBytes() - 1L, plain.getRequiredBytes() + 1L);
+            assertThat(payload.getMinRequiredBytes(inlineRows)).isLessThanOrEqualTo(scored.requiredBytes());
             byte[] expected = new byte[plain.getPayloadSize()];
             plain.writePayload(MemorySegment.ofArray(expected));
             assertThat(assembled.stream().map(actual -> Arrays.mismatch(actual, expected)))

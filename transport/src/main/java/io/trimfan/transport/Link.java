@@ -8,6 +8,9 @@ public interface Link {
     @CanIgnoreReturnValue
     int send(Message message);
 
+    /** Writes the queued messages now. Those sent during {@link LinkListener#onMessage} may otherwise wait for its end. */
+    default void flush() {}
+
     /** Whether the send queue is below its limit. */
     boolean isWritable();
 

@@ -9,6 +9,9 @@ public interface LinkListener {
     /** Handles one message. A payload in it is valid only during this call. */
     void onMessage(Message message, int frameLength);
 
+    /** Called when a read has ended inside a frame. */
+    default void onPartialFrame() {}
+
     /** Called exactly once, also if the connection attempt failed and the link never opened. */
     void onClose(@Nullable Throwable cause);
 }

@@ -16,7 +16,7 @@ public sealed interface Message {
     /** The oldest protocol version that this release speaks. */
     int MIN_PROTOCOL_VERSION = 1;
 
-    int MAX_PROTOCOL_VERSION = 5;
+    int MAX_PROTOCOL_VERSION = 6;
 
     /** The first protocol version with the current reuse payloads, version IDs and {@link Standby}. */
     int ROW_REUSE_PROTOCOL_VERSION = 2;
@@ -35,6 +35,12 @@ public sealed interface Message {
 
     /** The first protocol version with {@link CatalogRequest}. */
     int CATALOG_PROTOCOL_VERSION = 5;
+
+    /** The first protocol version with {@link Progress}. */
+    int PROGRESS_PROTOCOL_VERSION = 6;
+
+    /** The first protocol version in which a leaf measures the required bytes of a reuse payload. */
+    int REQUIRED_BYTES_PROTOCOL_VERSION = 6;
 
     /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
     int ANY_VERSION = 0;
@@ -113,6 +119,9 @@ public sealed interface Message {
     /** While {@code pausing}, the leaf may answer late, so the root should prefer other replicas. */
     record PauseNotice(boolean pausing) implements Message {}
 
+    /** The connection's thread is receiving or scoring a long frame, so the lack of answers is no failure. */
+    record Progress() implements Message {}
+
     /** Asks a leaf to read the catalog for a root that has lost the registry. The reply is not ordered with {@link Answer}s. */
     record CatalogRequest(String knownVersion) implements Message {}
 
@@ -136,7 +145,8 @@ public sealed interface Message {
      * @param versionId the version to score with. If the leaf no longer has it, any version with the signature scores.
      * @param reusesRows whether the payload refers to rows in the leaf's cache, instead of holding every column
      * @param sentNanos the root's monotonic clock, from which the leaf estimates the time spent in queues
-     * @param requiredBytes the size of the features that the model reads, or 0 in a resend, hedge or failover
+     * @param requiredBytes the size of the features that the model reads, or 0 in a resend, hedge or failover. For a reuse
+     *     payload it is a lower bound.
      */
     record ScoreRequest(
             long requestId,
@@ -163,6 +173,7 @@ public sealed interface Message {
      * @param cacheReport null unless the request had a reuse payload
      * @param scoringNanos the time that the model took, or 0 before protocol version 3
      * @param queueNanos the time that the frame waited for the leaf's thread, or 0 before protocol version 4
+     * @param requiredBytes the size of the values that a reuse payload stood for, or 0 before protocol version 6
      */
     @SuppressWarnings("ArrayRecordComponent") // Boxed scores would cost an allocation per candidate.
     record ScoreReply(
@@ -173,7 +184,8 @@ public sealed interface Message {
             float[] scores,
             @Nullable CacheReport cacheReport,
             int scoringNanos,
-            int queueNanos)
+            int queueNanos,
+            int requiredBytes)
             implements Answer {
         public ScoreReply(
                 long requestId,
@@ -182,7 +194,7 @@ public sealed interface Message {
                 SignatureId signatureId,
                 float[] scores,
                 @Nullable CacheReport cacheReport) {
-            this(requestId, model, version, signatureId, scores, cacheReport, 0, 0);
+            this(requestId, model, version, signatureId, scores, cacheReport, 0, 0, 0);
         }
     }
 

@@ -53,6 +53,7 @@ public final class MessageCodec {
     private static final int PAUSE_NOTICE = 17;
     private static final int CATALOG_REQUEST = 18;
     private static final int CATALOG_REPLY = 19;
+    private static final int PROGRESS = 20;
 
     // The kinds of a score request's payload.
     private static final int PLAIN_PAYLOAD = 0;
@@ -106,6 +107,7 @@ public final class MessageCodec {
                 yield STANDBY;
             }
             case Withdrawal _ -> WITHDRAWAL;
+            case Message.Progress _ -> PROGRESS;
             case Message.Acknowledgement _ -> writeJson(ACKNOWLEDGEMENT, message, body);
             case Message.PauseNotice notice -> {
                 fields.writeBoolean(notice.pausing());
@@ -135,8 +137,10 @@ public final class MessageCodec {
                 fields.writeLongLE(reply.requestId());
                 SignatureCodec.writeId(fields, reply.signatureId());
                 writeReport(reply.cacheReport(), fields, body);
-                if (reply.scoringNanos() != 0 || reply.queueNanos() != 0) {
-                    fields.writeIntLE(reply.scoringNanos()).writeIntLE(reply.queueNanos());
+                if (reply.scoringNanos() != 0 || reply.queueNanos() != 0 || reply.requiredBytes() != 0) {
+                    fields.writeIntLE(reply.scoringNanos())
+                            .writeIntLE(reply.queueNanos())
+                            .writeIntLE(reply.requiredBytes());
                 }
                 writeString(body, reply.model());
                 writeString(body, reply.version());
@@ -173,6 +177,7 @@ public final class MessageCodec {
                 case ANNOUNCEMENT -> readAnnouncement(fields, body);
                 case STANDBY -> new Message.Standby(body.isReadable() ? readAnnouncement(fields, body) : null);
                 case WITHDRAWAL -> new Withdrawal();
+                case PROGRESS -> new Message.Progress();
                 case ACKNOWLEDGEMENT -> readJson(body, Message.Acknowledgement.class);
                 case PAUSE_NOTICE -> new Message.PauseNotice(fields.readBoolean());
                 case CATALOG_REQUEST -> readJson(body, Message.CatalogRequest.class);
@@ -222,6 +227,7 @@ public final class MessageCodec {
         CacheReport report = readReport(fields, body, true);
         int scoringNanos = fields.isReadable() ? fields.readIntLE() : 0;
         int queueNanos = fields.isReadable() ? fields.readIntLE() : 0;
+        int requiredBytes = fields.isReadable() ? fields.readIntLE() : 0;
         return new ScoreReply(
                 requestId,
                 readString(body),
@@ -230,7 +236,8 @@ public final class MessageCodec {
                 readScores(body),
                 report,
                 scoringNanos,
-                queueNanos);
+                queueNanos,
+                requiredBytes);
     }
 
     private static MissingRows readMissingRows(ByteBuf fields, ByteBuf body) {

@@ -54,6 +54,7 @@ public final class ColumnBatch implements TiledBatch {
     private long[] presenceWords = new long[0];
     private int rowCount;
     private int requiredBytes;
+    private Runnable progressListener = () -> {};
 
     /** Fails with {@code FAILED_PRECONDITION} unless {@code payloadSignature} contains {@code modelSignature}. */
     public ColumnBatch(Signature payloadSignature, Signature modelSignature) {
@@ -161,7 +162,18 @@ public final class ColumnBatch implements TiledBatch {
 
     @Override
     public ColumnTile loadTile(int firstRow, int maxRowCount) {
+        reportProgress();
         return tiler.loadTile(firstRow, maxRowCount);
+    }
+
+    @Override
+    public void setProgressListener(Runnable listener) {
+        progressListener = listener;
+    }
+
+    @Override
+    public void reportProgress() {
+        progressListener.run();
     }
 
     /** Returns the size that the payload would have with the model's features only. */

@@ -19,4 +19,10 @@ public interface TiledBatch {
      * @param maxRowCount a multiple of 64, up to {@link ColumnTile#MAX_ROW_COUNT}; the same for all tiles from row 0
      */
     ColumnTile loadTile(int firstRow, int maxRowCount);
+
+    /** Replaces the listener of {@link #reportProgress}. */
+    void setProgressListener(Runnable listener);
+
+    /** Shows that the scorer is running. Each load does so, and a scorer that spends long on a tile must too. */
+    void reportProgress();
 }

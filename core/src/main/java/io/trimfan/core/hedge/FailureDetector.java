@@ -30,6 +30,10 @@ public final class FailureDetector {
     @GuardedBy("this")
     private long lastActivityNanos;
 
+    /** The later of {@code lastActivityNanos} and when the replica last showed that it is working. */
+    @GuardedBy("this")
+    private long lastProgressNanos;
+
     /** Of calls only, and without the effect of stalls. */
     @GuardedBy("this")
     private long usualLatencyNanos;
@@ -39,6 +43,7 @@ public final class FailureDetector {
 
     public FailureDetector(long nowNanos) {
         lastActivityNanos = nowNanos;
+        lastProgressNanos = nowNanos;
     }
 
     /** Records a call or a probe. Its answer must be recorded once, even if nobody waits for it any more. */
@@ -46,6 +51,7 @@ public final class FailureDetector {
         if (pendingCount == 0) {
             recentLatencyNanos = estimateLatencyNanos(nowNanos);
             lastActivityNanos = nowNanos;
+            lastProgressNanos = nowNanos;
         }
         pendingCount++;
     }
@@ -68,6 +74,12 @@ public final class FailureDetector {
     public synchronized void recordUntimedAnswer(long nowNanos) {
         pendingCount--;
         lastActivityNanos = nowNanos;
+        lastProgressNanos = nowNanos;
+    }
+
+    /** Records that the replica is working on a long call. That defers its suspicion, but its latency estimate keeps growing. */
+    public synchronized void recordProgress(long nowNanos) {
+        lastProgressNanos = nowNanos;
     }
 
     /** Returns how long requests have been pending without any answer. */
@@ -99,7 +111,7 @@ public final class FailureDetector {
         long minSilenceNanos = Math.min(MIN_SUSPECT_SILENCE_NANOS, timeoutNanos / 2);
         // Only calls correct the usual latency, so after an idle period it may be that of a slowdown which has ended.
         long maxSilenceNanos = Math.max(timeoutNanos / 2, SUSPECT_LATENCY_FACTOR * recentLatencyNanos);
-        return getSilenceNanos(nowNanos)
+        return Math.min(getSilenceNanos(nowNanos), nowNanos - lastProgressNanos)
                 >= Math.clamp(SUSPECT_LATENCY_FACTOR * usualLatencyNanos, minSilenceNanos, maxSilenceNanos);
     }
 }

@@ -33,6 +33,11 @@ public record FeatureSnapshot(
         return candidates.getCount();
     }
 
+    /** Returns a copy in which the fetch of the candidates at {@code indexes} has failed. */
+    public FeatureSnapshot withoutCandidates(BitSet indexes) {
+        return new FeatureSnapshot(user, candidates.withFailures(indexes), inline, coldStart);
+    }
+
     /** Returns the size of the stored and cold-start rows that a candidate's values can come from. */
     public int getCandidateSize(int index) {
         Row stored = candidates.rows()[index];

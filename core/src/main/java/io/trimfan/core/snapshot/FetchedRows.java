@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.trimfan.core.row.Row;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,16 +94,29 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
         return new FetchedRows(ids, unifiedRows, unifiedFailures);
     }
 
-    /** Returns a copy with the rows of {@code loaded} at {@code indexes}, or null unless each is the same revision. */
-    public @Nullable FetchedRows mergeValues(int[] indexes, FetchedRows loaded) {
+    /** Returns a copy with those rows of {@code loaded} at {@code indexes} that have values and the same revision. */
+    public FetchedRows mergeValues(int[] indexes, FetchedRows loaded) {
         @Nullable Row[] merged = rows.clone();
         for (int position = 0; position < indexes.length; position++) {
-            if (loaded.getRevision(position) != getRevision(indexes[position]) || !loaded.hasValues(position)) {
-                return null;
+            if (loaded.getRevision(position) == getRevision(indexes[position]) && loaded.hasValues(position)) {
+                merged[indexes[position]] = loaded.rows[position];
             }
-            merged[indexes[position]] = loaded.rows[position];
         }
         return new FetchedRows(ids, merged, failedIndexes);
+    }
+
+    /** Returns a copy in which the fetch has failed for every occurrence of the IDs at {@code indexes}. */
+    FetchedRows withFailures(BitSet indexes) {
+        Set<Long> failedIds = indexes.stream().mapToObj(index -> ids[index]).collect(Collectors.toSet());
+        @Nullable Row[] keptRows = rows.clone();
+        BitSet failures = (BitSet) failedIndexes.clone();
+        for (int index = 0; index < ids.length; index++) {
+            if (failedIds.contains(ids[index])) {
+                keptRows[index] = null;
+                failures.set(index);
+            }
+        }
+        return new FetchedRows(ids, keptRows, failures);
     }
 
     /** Returns a copy whose rows share no memory with these. */

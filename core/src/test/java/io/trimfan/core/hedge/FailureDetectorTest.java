@@ -86,4 +86,17 @@ class FailureDetectorTest {
         }
         return callCount * LATENCY_NANOS;
     }
+
+    @Test
+    void replicaIsSuspectedAfterTheUsualSilenceSinceItsLatestProgress() {
+        FailureDetector busy = new FailureDetector(0);
+        long progressNanos = 10 * FailureDetector.MIN_SUSPECT_SILENCE_NANOS;
+        long suspectNanos = progressNanos + FailureDetector.MIN_SUSPECT_SILENCE_NANOS;
+        busy.recordRequest(0);
+        busy.recordProgress(progressNanos);
+
+        assertThat(busy.isSuspected(suspectNanos - 1)).isFalse();
+        assertThat(busy.isSuspected(suspectNanos)).isTrue();
+        assertThat(busy.estimateLatencyNanos(progressNanos)).isEqualTo(progressNanos);
+    }
 }

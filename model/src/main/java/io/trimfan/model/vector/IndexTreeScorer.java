@@ -4,6 +4,7 @@ import static io.trimfan.model.vector.BitmapIndex.BITSET_SIZE;
 import static io.trimfan.model.vector.BitmapIndex.MAX_ROW_COUNT;
 
 import io.trimfan.core.NativeMemory;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.Precision;
 import java.lang.foreign.MemorySegment;
@@ -35,12 +36,13 @@ final class IndexTreeScorer extends TreeScorer {
     }
 
     @Override
-    void sumTrees(double[] sums) {
+    void sumTrees(TiledBatch batch, double[] sums) {
         index.indexTile(tile);
         Arrays.fill(sums, ensemble.baseScore());
         for (IndexTrees.Program program : programs) {
             findLeaves(program);
             addLeaves(program.leafValueBySet, sums);
+            batch.reportProgress();
         }
     }
 

@@ -3,6 +3,7 @@ package io.trimfan.model.vector;
 import static io.trimfan.model.vector.NodeLists.END;
 import static io.trimfan.model.vector.ScanTrees.SPLIT_LIST_COUNT;
 
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.model.TreeEnsemble;
 import java.util.Arrays;
 
@@ -38,7 +39,7 @@ final class ScanTreeScorer extends TreeScorer {
     }
 
     @Override
-    void sumTrees(double[] sums) {
+    void sumTrees(TiledBatch batch, double[] sums) {
         nodes.prefetchNodes();
         evaluator.prefetchLocations();
         lists.prefetchLinks();
@@ -46,6 +47,7 @@ final class ScanTreeScorer extends TreeScorer {
         accumulator.resetSums(ensemble.baseScore(), tile.getRowCount());
         for (int firstTree = 0; firstTree < nodes.getTreeCount(); firstTree += trees.treesPerGroup) {
             addGroup(firstTree, Math.min(trees.treesPerGroup, nodes.getTreeCount() - firstTree));
+            batch.reportProgress();
         }
         accumulator.copySums(sums, tile.getRowCount());
     }

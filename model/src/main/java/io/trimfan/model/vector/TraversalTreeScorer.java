@@ -1,6 +1,7 @@
 package io.trimfan.model.vector;
 
 import io.trimfan.core.Bytes;
+import io.trimfan.core.column.TiledBatch;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeNode;
@@ -30,7 +31,7 @@ final class TraversalTreeScorer extends TreeScorer {
     }
 
     @Override
-    void sumTrees(double[] sums) {
+    void sumTrees(TiledBatch batch, double[] sums) {
         int rowCount = tile.getRowCount();
         int rowBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(rowCount - 1);
         int groupSize = SLOT_COUNT >> rowBitCount;
@@ -52,6 +53,7 @@ final class TraversalTreeScorer extends TreeScorer {
             for (int tree = 0; tree < treeCount; tree++) {
                 addLeaves(tree << rowBitCount, sums, rowCount);
             }
+            batch.reportProgress();
         }
     }
 

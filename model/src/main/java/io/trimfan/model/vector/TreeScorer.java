@@ -17,14 +17,14 @@ abstract sealed class TreeScorer implements BatchScorer permits ScanTreeScorer, 
         tileSums = new double[maxTileRowCount];
     }
 
-    /** Writes the raw score of each row of the current tile to {@code sums}. */
-    abstract void sumTrees(double[] sums);
+    /** Writes the raw score of each row of the current tile of {@code batch} to {@code sums}. */
+    abstract void sumTrees(TiledBatch batch, double[] sums);
 
     @Override
     public final void scoreBatch(TiledBatch batch, float[] scores) {
         for (int firstRow = 0; firstRow < batch.getRowCount(); firstRow += tile.getRowCount()) {
             tile.setColumns(batch.loadTile(firstRow, tileSums.length));
-            sumTrees(tileSums);
+            sumTrees(batch, tileSums);
             writeScores(scores, firstRow);
         }
     }

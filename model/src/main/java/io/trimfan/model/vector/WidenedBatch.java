@@ -68,4 +68,14 @@ final class WidenedBatch implements WordBatch {
     public ColumnTile getTile() {
         return tile;
     }
+
+    @Override
+    public void setProgressListener(Runnable listener) {
+        source.setProgressListener(listener);
+    }
+
+    @Override
+    public void reportProgress() {
+        source.reportProgress();
+    }
 }

@@ -4,11 +4,13 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import static io.trimfan.reuse.leaf.TranspositionKernels.BLOCK_ROW_COUNT;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.NativeMemory;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.WordBatch;
 import io.trimfan.core.column.WordLayout;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -28,6 +30,11 @@ final class CachedRowBatch implements WordBatch {
     private final ColumnBatch sharedColumns;
     private final RowLayout layout;
     private final RowPart[] parts;
+    private final GroupPart[] groupParts;
+
+    /** The fixed values and presence bits, which every row requires. */
+    private final long minRowBitCount;
+
     private final TileScratch scratch;
     private final int maxRowCapacity;
     private final long scratchSize;
@@ -53,6 +60,15 @@ final class CachedRowBatch implements WordBatch {
             throw invalidArgument("signature %s has no candidate features that a leaf can cache", signature);
         }
         parts = layout.listParts();
+        groupParts = layout.listGroupParts();
+        minRowBitCount = layout.fixedPart().getOffsets().keySet().stream()
+                                .mapToLong(Feature::getValueSize)
+                                .sum()
+                        * Byte.SIZE
+                + Arrays.stream(groupParts)
+                        .flatMap(part -> part.getFeatures().stream())
+                        .filter(Feature::nullable)
+                        .count();
         Signature sharedSignature = Signature.of(signature.getFeaturesExcept(Scope.CANDIDATE));
         sharedColumns = new ColumnBatch(sharedSignature, sharedSignature, tile);
 
@@ -74,6 +90,21 @@ final class CachedRowBatch implements WordBatch {
 
     RowLayout getLayout() {
         return layout;
+    }
+
+    /** Returns the size of the wrapped rows' values, as docs/guarantees.md defines required bytes. */
+    long measureRowBytes() {
+        long byteCount = getRowCount() * minRowBitCount / Byte.SIZE;
+        for (int row = 0; groupParts.length > 0 && row < getRowCount(); row++) {
+            long address =
+                    RowPrefetcher.getAddress(rows[row]) + layout.fixedPart().getSize();
+            for (GroupPart part : groupParts) {
+                int header = NativeMemory.ALL.get(NativeMemory.INT, address);
+                byteCount += part.getRequiredBytes(header);
+                address += part.getSize(header);
+            }
+        }
+        return byteCount;
     }
 
     /**
@@ -141,6 +172,16 @@ final class CachedRowBatch implements WordBatch {
     @Override
     public ColumnTile getTile() {
         return tile;
+    }
+
+    @Override
+    public void setProgressListener(Runnable listener) {
+        sharedColumns.setProgressListener(listener);
+    }
+
+    @Override
+    public void reportProgress() {
+        sharedColumns.reportProgress();
     }
 
     private void prepareMemory(int capacity) {

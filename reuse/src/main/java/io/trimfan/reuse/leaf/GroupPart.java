@@ -1,5 +1,6 @@
 package io.trimfan.reuse.leaf;
 
+import io.trimfan.core.Bytes;
 import io.trimfan.core.feature.Feature;
 import java.util.List;
 
@@ -11,7 +12,15 @@ sealed interface GroupPart extends RowPart permits SparsePart, VariablePart {
     List<Feature> getFeatures();
 
     /** Returns the size of this part at {@code partOffset} of a converted row. */
-    int getSize(byte[] row, int partOffset);
+    default int getSize(byte[] row, int partOffset) {
+        return getSize(Bytes.getInt(row, partOffset));
+    }
+
+    /** Returns the size of a part whose leading int32 is {@code header}. */
+    int getSize(int header);
+
+    /** Returns the required bytes of such a part, without presence bits. */
+    int getRequiredBytes(int header);
 
     /**
      * Adds this part's values to a part of the same kind, whose leading int32 is 0 while it is empty. It reads and overwrites up

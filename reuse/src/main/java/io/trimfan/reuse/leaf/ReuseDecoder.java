@@ -27,7 +27,8 @@ public final class ReuseDecoder {
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
-    public record Scored(float[] scores, int reusedRowCount, CacheReport report) implements Result {}
+    public record Scored(float[] scores, int reusedRowCount, long requiredBytes, CacheReport report)
+            implements Result {}
 
     /** The rows that the root must send inline. After a collision of hashes, those are all that it had left out. */
     public record MissingRows(BitSet rows, CacheReport report) implements Result {}
@@ -40,6 +41,9 @@ public final class ReuseDecoder {
 
     private ReuseFrame frame = new ReuseFrame();
     private RowDeriver deriver;
+
+    /** Of the latest payload that was scored. */
+    private long requiredBytes;
 
     public ReuseDecoder(TrimmedRowCache cache) {
         this.cache = cache;
@@ -69,7 +73,7 @@ public final class ReuseDecoder {
             float[] scores = scoreRows(batch, section.tag(), scorer);
             CacheReport report = insertRows(section, scores != null, baseReport);
             return scores != null
-                    ? new Scored(scores, rowCount - frame.getInlineCount(), report)
+                    ? new Scored(scores, rowCount - frame.getInlineCount(), requiredBytes, report)
                     : new MissingRows(resolver.copyMissingRows(), report);
         } finally {
             if (frame.getRetainedSize() + deriver.getRetainedSize() > MAX_RETAINED_SIZE) {
@@ -111,7 +115,10 @@ public final class ReuseDecoder {
                 return null;
             }
             batch.wrap(frame.getSharedColumns(), resolver.getDescriptors(), frame.getRowCount());
-            return scorer.apply(batch);
+            float[] scores = scorer.apply(batch);
+            // Scoring has brought the rows into the CPU's cache.
+            requiredBytes = frame.getSharedColumns().byteSize() + batch.measureRowBytes();
+            return scores;
         } finally {
             pin.set(0);
         }

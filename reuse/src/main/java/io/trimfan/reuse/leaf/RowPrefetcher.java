@@ -31,11 +31,15 @@ final class RowPrefetcher {
         return row + Math.min(size / Prefetch.CACHE_LINE_SIZE, MAX_LINE_COUNT);
     }
 
+    static long getAddress(long descriptor) {
+        return descriptor & -RowMemory.ALIGNMENT;
+    }
+
     /** Loads a block of rows, and writes their addresses to {@code addresses}. */
     void prefetchRows(long[] descriptors, int firstRow, int rowCount, long[] addresses) {
         int end = 0;
         for (int row = 0; row < rowCount; row++) {
-            long address = descriptors[firstRow + row] & -RowMemory.ALIGNMENT;
+            long address = getAddress(descriptors[firstRow + row]);
             addresses[row] = address;
             // Writes every possible line of the row, and advances only past those that it has.
             for (int line = 0; line < MAX_LINE_COUNT; line += LONGS.length()) {

@@ -80,8 +80,13 @@ final class SparsePart implements GroupPart {
     }
 
     @Override
-    public int getSize(byte[] row, int partOffset) {
-        return Integer.BYTES + Bytes.getInt(row, partOffset) * (Short.BYTES + section.width());
+    public int getSize(int header) {
+        return Integer.BYTES + header * (Short.BYTES + section.width());
+    }
+
+    @Override
+    public int getRequiredBytes(int header) {
+        return header * section.width();
     }
 
     @Override

@@ -59,8 +59,13 @@ final class VariablePart implements GroupPart {
     }
 
     @Override
-    public int getSize(byte[] row, int partOffset) {
-        return Integer.BYTES + Math.max(Bytes.getInt(row, partOffset), 0);
+    public int getSize(int header) {
+        return Integer.BYTES + Math.max(header, 0);
+    }
+
+    @Override
+    public int getRequiredBytes(int header) {
+        return header == NULL_SIZE ? 0 : getLengthSize() + header;
     }
 
     @Override

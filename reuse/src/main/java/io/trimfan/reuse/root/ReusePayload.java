@@ -49,9 +49,12 @@ public final class ReusePayload {
         return sharedSize + Math.round((inlineRowSize - trimmer.getOverheadSize()) * keys.getRowCount());
     }
 
-    /** Like {@link #estimateRequiredBytes()}, but exact for {@code inlineRows}, so that an estimate never pays for their bytes. */
-    public long estimateRequiredBytes(BitSet inlineRows) {
-        return Math.max(0, estimateRequiredBytes() + getSize(inlineRows) - estimateSize(inlineRows.cardinality()));
+    /** Returns a lower bound of the required bytes: exact for {@code inlineRows}, and the least possible size for the other rows. */
+    public long getMinRequiredBytes(BitSet inlineRows) {
+        long inlineSize =
+                getSize(inlineRows) - getEmptySize() + (long) inlineRows.cardinality() * ReuseFormat.HASH_SIZE;
+        long otherSize = (long) (keys.getRowCount() - inlineRows.cardinality()) * trimmer.getMinRowSize();
+        return sharedSize + inlineSize + otherSize - (long) Math.ceil(trimmer.getOverheadSize() * keys.getRowCount());
     }
 
     /** Estimates {@link #getSize} without the rows' values. */

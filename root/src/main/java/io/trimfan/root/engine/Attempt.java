@@ -2,6 +2,7 @@ package io.trimfan.root.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Signature;
@@ -26,8 +27,8 @@ final class Attempt implements AttemptListener {
 
         void onSignatureMismatch(Attempt attempt, Signature requiredSignature);
 
-        /** The snapshot lacks values that the leaf needs, and the store did not supply them. */
-        void onValuesUnavailable(LoadOutcome outcome);
+        /** The snapshot lacks values of {@code candidates} that the leaf needs, and the store did not supply them. */
+        void onValuesUnavailable(Attempt attempt, LoadOutcome outcome, BitSet candidates);
 
         void onFailure(Reason reason);
     }
@@ -75,6 +76,22 @@ final class Attempt implements AttemptListener {
         return connection;
     }
 
+    Announcement getTarget() {
+        return target;
+    }
+
+    AttemptKind getKind() {
+        return kind;
+    }
+
+    /** Estimates the size of a plain frame with the rows of the latest frame. */
+    int estimatePlainSize() {
+        return transfer instanceof ReuseTransfer
+                ? Ints.saturatedCast(requireNonNull(context.payloads().findReusePayload(target.signature()))
+                        .estimateRequiredBytes())
+                : getLatestFrame().content().requiredBytes();
+    }
+
     /** Returns the signature for which the frames select their candidates. */
     Signature getSignature() {
         return target.signature();
@@ -103,6 +120,7 @@ final class Attempt implements AttemptListener {
 
     @Override
     public void onReply(ScoreReply reply, Signature modelSignature) {
+        account.recordRequiredBytes(reply.requiredBytes());
         finish();
         context.engine().metrics().recordReply(frameCount > 1);
         listener.onReply(this, reply, modelSignature);
@@ -137,12 +155,14 @@ final class Attempt implements AttemptListener {
                 context.values().loadValues(candidates, this::resumeSend);
                 return;
             }
-            boolean firstRouting = account.isFirstRouting() && frameCount == 0;
+            // A leaf that measures required bytes does not count a frame whose rows it lacks.
+            boolean firstRouting = account.isFirstRouting() && (frameCount == 0 || connection.measuresRequiredBytes());
             // A failover may follow a step of this root's clock, after which every leaf takes a fresh frame for
             // expired.
             boolean expires = kind != AttemptKind.FAILOVER;
-            latestFrame =
-                    context.frames().sendFrame(connection, target, transfer, firstRouting, expires, startNanos, this);
+            latestFrame = context.frames()
+                    .sendFrame(
+                            connection, target, transfer, context.payloads(), firstRouting, expires, startNanos, this);
             awaitingAnswer = true;
             // Resends and failovers follow a fault, which the bound on bytes leaves out.
             if (kind == AttemptKind.FIRST || kind == AttemptKind.HEDGE) {
@@ -159,14 +179,14 @@ final class Attempt implements AttemptListener {
         }
     }
 
-    private void resumeSend(LoadOutcome outcome) {
+    private void resumeSend(LoadOutcome outcome, BitSet unavailableCandidates) {
         if (!pending) {
             return;
         }
         context.engine().metrics().recordValueLoad(outcome);
         if (outcome != LoadOutcome.LOADED) {
             finish();
-            listener.onValuesUnavailable(outcome);
+            listener.onValuesUnavailable(this, outcome, unavailableCandidates);
         } else if (connection.getAnnouncement() == null) {
             onFailure(Reason.UNAVAILABLE);
         } else {
@@ -178,6 +198,9 @@ final class Attempt implements AttemptListener {
         if (pending) {
             pending = false;
             account.close();
+            if (account.isFirstRouting()) {
+                context.frames().recordRequiredBytes(target, account.getRequiredBytes());
+            }
         }
     }
 }

@@ -10,6 +10,10 @@ record CallContext(
         PayloadFactory payloads,
         ValueLoader values,
         FrameSender frames) {
+    CallContext withPayloads(PayloadFactory otherPayloads) {
+        return new CallContext(engine, scheduler, input, otherPayloads, values.withPayloads(otherPayloads), frames);
+    }
+
     long getNanoTime() {
         return scheduler.getNanoTime();
     }

@@ -15,6 +15,7 @@ import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -27,7 +28,7 @@ final class FanOut implements PartitionCall.Listener {
 
     private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
-    /** With fewer partitions, failed replicas could account for three quarters of the calls. */
+    /** With fewer partitions, slow replicas could account for three quarters of the calls. */
     private static final int MIN_COMPARABLE_CALL_COUNT = 8;
 
     private static final int MAX_UNSCORED_COUNT_WITHOUT_USER = 4_096;
@@ -48,6 +49,11 @@ final class FanOut implements PartitionCall.Listener {
     private final PayloadFactory payloads;
     private final CallContext callContext;
     private final List<PartitionCall> calls = new ArrayList<>();
+
+    /** The candidates whose values a leaf needed and the store did not supply, and the snapshots without some of them. */
+    private final BitSet excludedCandidates = new BitSet(0);
+
+    private final List<PayloadFactory> reducedPayloads = new ArrayList<>(0);
     private Scheduler.@Nullable ScheduledTask timer;
     private int pendingCount;
 
@@ -70,7 +76,7 @@ final class FanOut implements PartitionCall.Listener {
                 input,
                 payloads,
                 new ValueLoader(context.rowCache(), worker, input, payloads, this::runStep),
-                new FrameSender(context.metrics(), worker.scheduler(), input, payloads));
+                new FrameSender(context.metrics(), worker.scheduler(), input));
     }
 
     /** Selects each partition's leaf, and returns what sends the frames. Failures go to the listener. */
@@ -161,6 +167,13 @@ final class FanOut implements PartitionCall.Listener {
     }
 
     @Override
+    public PayloadFactory excludeCandidates(PayloadFactory source, BitSet candidates) {
+        excludedCandidates.or(candidates);
+        reducedPayloads.add(source.withoutCandidates(excludedCandidates));
+        return reducedPayloads.getLast();
+    }
+
+    @Override
     public void onCallCompleted() {
         if (!hasQuartileAnswered()) {
             quartileLatencyNanos = getNanoTime() - startNanos;
@@ -198,11 +211,15 @@ final class FanOut implements PartitionCall.Listener {
             return;
         }
         scheduleCheck(Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
-        if (isDelayShared(checkNanos)) {
+        boolean hasCapacity = context.admission().allowsHedges();
+        boolean isDelayShared = isDelayShared(checkNanos);
+        // Without overload, silence in most partitions means that their leaves share a failed machine.
+        if (isDelayShared && !hasCapacity) {
             return;
         }
-        boolean allowsHedge = context.admission().allowsHedges();
-        calls.forEach(call -> call.hedgeIfLate(checkNanos, input.responseDueNanos() - startNanos, allowsHedge));
+
+        calls.forEach(call ->
+                call.hedgeIfLate(checkNanos, input.responseDueNanos() - startNanos, hasCapacity, isDelayShared));
     }
 
     /**
@@ -238,19 +255,38 @@ final class FanOut implements PartitionCall.Listener {
         }
         Timeline timeline =
                 new Timeline(input.fetchNanos(), startNanos, lastSendNanos, getNanoTime(), answerNanos.build());
-        listener.onResult(new ScoreResult(
+        ScoreResult result = new ScoreResult(
                 HexFormat.of().toHexDigits(input.requestId()),
                 results,
                 missingPartitions,
                 payloads.getSnapshot(),
-                timeline));
+                timeline);
+        listener.onResult(excludedCandidates.isEmpty() ? result : removeExcludedCandidates(result));
+    }
+
+    /** A response has one snapshot, so a candidate that one partition lacked is unscored in all that read its row. */
+    private ScoreResult removeExcludedCandidates(ScoreResult result) {
+        PayloadFactory reduced = payloads.withoutCandidates(excludedCandidates);
+        List<PartitionResult> results = result.results().stream()
+                .map(partition -> partition.withUnscored(reduced.listUnscored(partition.signature())))
+                .toList();
+        reduced.releasePayloads();
+        return new ScoreResult(
+                        result.requestId(),
+                        results,
+                        result.missingPartitions(),
+                        reduced.getSnapshot(),
+                        result.timeline())
+                .withFetchError(
+                        "the feature store did not return the values of a row that a leaf lacked before the fetch timeout");
     }
 
     private void stop() {
         finished = true;
         calls.forEach(PartitionCall::abandonAttempts);
         payloads.releasePayloads();
-        callContext.frames().recordTotals(startNanos);
+        reducedPayloads.forEach(PayloadFactory::releasePayloads);
+        callContext.frames().recordTotals(startNanos, payloads.getSnapshot());
         if (timer != null) {
             timer.cancel();
         }

@@ -1,7 +1,6 @@
 package io.trimfan.root.engine;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
+import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.root.metrics.RootMetrics;
 import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.replica.AttemptListener;
@@ -9,6 +8,8 @@ import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.Message.ScoreRequest;
 import io.trimfan.transport.Scheduler;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Builds and sends the frames of one fan-out, and counts their bytes. */
 final class FrameSender {
@@ -18,19 +19,18 @@ final class FrameSender {
     private final RootMetrics metrics;
     private final Scheduler scheduler;
     private final FanOutInput input;
-    private final PayloadFactory payloads;
+
     private long firstSendNanos;
     private long buildNanos;
     private long sentBytes;
     private long requiredBytes;
-    private int routedPartitionCount;
+    private final Set<String> routedLeafIds = new HashSet<>();
     private long routedHeaderBytes;
 
-    FrameSender(RootMetrics metrics, Scheduler scheduler, FanOutInput input, PayloadFactory payloads) {
+    FrameSender(RootMetrics metrics, Scheduler scheduler, FanOutInput input) {
         this.metrics = metrics;
         this.scheduler = scheduler;
         this.input = input;
-        this.payloads = payloads;
     }
 
     /**
@@ -41,6 +41,7 @@ final class FrameSender {
             LeafConnection connection,
             Announcement target,
             Transfer transfer,
+            PayloadFactory payloads,
             boolean firstRouting,
             boolean expires,
             long startNanos,
@@ -56,22 +57,24 @@ final class FrameSender {
                 target.versionId(),
                 body.sentRows() != null,
                 sentNanos,
-                expires
-                        ? Math.clamp(NANOSECONDS.toMicros(input.responseDueNanos() - sentNanos), 0, Integer.MAX_VALUE)
-                        : Integer.MAX_VALUE,
+                expires ? connection.computeTimeoutMicros(input.responseDueNanos() - sentNanos) : Integer.MAX_VALUE,
                 body.content().rowCount(),
                 frameRequiredBytes,
                 body.payload());
         int length = body.signature().equals(target.signature()) ? 0 : connection.defineUnion(body.signature());
         length += connection.sendRequest(request, body.signature(), body.sentRows(), listener);
         sentBytes += length;
-        requiredBytes += frameRequiredBytes;
-        if (firstRouting) {
-            routedPartitionCount++;
+        if (firstRouting && routedLeafIds.add(connection.getLeafId())) {
             routedHeaderBytes += length - body.payload().getSize();
         }
-        metrics.getVersionMetrics(target.model(), target.version()).recordFrame(length, frameRequiredBytes);
+        metrics.getVersionMetrics(target.model(), target.version()).recordSentBytes(length);
         return new SentFrame(body.content(), body.payload().getSize(), sentNanos);
+    }
+
+    /** Counts the required bytes of a request's first routing to {@code target}, once its attempt has ended. */
+    void recordRequiredBytes(Announcement target, int byteCount) {
+        requiredBytes += byteCount;
+        metrics.getVersionMetrics(target.model(), target.version()).recordRequiredBytes(byteCount);
     }
 
     long getSentBytes() {
@@ -79,15 +82,13 @@ final class FrameSender {
     }
 
     /** Records the totals of a fan-out that began at {@code startNanos}. */
-    void recordTotals(long startNanos) {
+    void recordTotals(long startNanos, FeatureSnapshot snapshot) {
         if (sentBytes > 0) {
             metrics.recordStage(Stage.FIRST_SEND, firstSendNanos - startNanos);
         }
         metrics.recordStage(Stage.PROJECTION, buildNanos);
         // Trimming saves nothing on a partition that got no frame.
         metrics.recordBytes(
-                sentBytes,
-                requiredBytes,
-                payloads.getSnapshot().estimateStoredBytes() * routedPartitionCount + routedHeaderBytes);
+                sentBytes, requiredBytes, snapshot.estimateStoredBytes() * routedLeafIds.size() + routedHeaderBytes);
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.root.canary.CallOutcome;
 import io.trimfan.root.metrics.AttemptKind;
@@ -18,6 +19,7 @@ import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.Message.ScoreReply;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +38,13 @@ final class PartitionCall implements Attempt.Listener {
         /** Asks for a new fan-out with a newer snapshot. */
         void requestRestart();
 
+        /** Returns a copy of {@code payloads} without {@code candidates}, which the response then lists as unscored. */
+        PayloadFactory excludeCandidates(PayloadFactory payloads, BitSet candidates);
+
         void onCallCompleted();
     }
 
-    private final CallContext context;
+    private CallContext context;
     private final PartitionTarget target;
     private final ReplicaSet replicas;
     private final Listener listener;
@@ -118,8 +123,12 @@ final class PartitionCall implements Attempt.Listener {
         }
     }
 
-    /** {@code timeoutNanos} is the time that the fan-out had at its start. A failover does not need {@code allowsHedge}. */
-    void hedgeIfLate(long nowNanos, long timeoutNanos, boolean allowsHedge) {
+    /**
+     * {@code timeoutNanos} is the time that the fan-out had at its start. A failover does not need {@code allowsHedge}.
+     *
+     * @param isDelayShared whether most partitions are as late, because of either the root's link or one failed machine
+     */
+    void hedgeIfLate(long nowNanos, long timeoutNanos, boolean allowsHedge, boolean isDelayShared) {
         Attempt latest = done ? null : findLatestPendingAttempt();
         if (latest == null || !latest.isAwaitingAnswer()) {
             return;
@@ -133,9 +142,14 @@ final class PartitionCall implements Attempt.Listener {
         // A leaf in slow start may need a much larger frame than the one that is late.
         boolean isOtherWarm = other.getSlowStart().getShare()
                 >= latest.getConnection().getSlowStart().getShare() / 2;
-        if (latest.getConnection().getDetector().isSuspected(nowNanos, timeoutNanos)) {
-            startAttempt(other, AttemptKind.FAILOVER);
+        FailureDetector detector = latest.getConnection().getDetector();
+        if (detector.isSuspected(nowNanos, timeoutNanos)) {
+            // A backlog on the root's link delays the other replica too.
+            if (!isDelayShared || 2 * other.getBacklogNanos(nowNanos) <= detector.getSilenceNanos(nowNanos)) {
+                startAttempt(other, AttemptKind.FAILOVER);
+            }
         } else if (allowsHedge
+                && !isDelayShared
                 && isOtherWarm
                 && nowNanos - latest.getLatestFrame().sentNanos() >= delayNanos) {
             startAttempt(other, AttemptKind.HEDGE);
@@ -198,15 +212,30 @@ final class PartitionCall implements Attempt.Listener {
 
     // Any other pending attempt is late. It is still the better chance if the store has failed.
     @Override
-    public void onValuesUnavailable(LoadOutcome outcome) {
+    public void onValuesUnavailable(Attempt attempt, LoadOutcome outcome, BitSet candidates) {
         if (target.isShadow()) {
             // Without a restart this is routine, so the call counts as skipped.
             firstVersion = null;
-        }
-        if (outcome == LoadOutcome.CHANGED || findLatestPendingAttempt() == null) {
-            listener.requestRestart();
             failIfIdle(Reason.DEADLINE_EXCEEDED);
+            return;
         }
+        if (outcome == LoadOutcome.CHANGED) {
+            listener.requestRestart();
+        }
+        if (done || findLatestPendingAttempt() != null) {
+            return;
+        }
+        if (attempt.getConnection().getAnnouncement() == null) {
+            onFailure(Reason.UNAVAILABLE);
+            return;
+        }
+        // A restart would wait for the same store again, so the call continues with the other candidates.
+        context = context.withPayloads(listener.excludeCandidates(context.payloads(), candidates));
+        startAttempt(
+                attempt.getConnection(),
+                attempt.getKind() == AttemptKind.FIRST ? AttemptKind.FIRST : AttemptKind.FAILOVER,
+                attempt.getTarget(),
+                false);
     }
 
     @Override
@@ -267,12 +296,13 @@ final class PartitionCall implements Attempt.Listener {
 
     /** A reuse frame's bytes were reserved when it was selected. */
     private boolean tryPayForHedge(Transfer transfer, ByteBudget.Account account) {
-        int requiredBytes = requireNonNull(findLatestPendingAttempt())
-                .getLatestFrame()
-                .content()
-                .requiredBytes();
-        return (transfer instanceof ReuseTransfer || account.tryReserveFrames(requiredBytes, requiredBytes))
-                && replicas.getHedgePolicy().tryAcquireHedge();
+        if (!(transfer instanceof ReuseTransfer)) {
+            int requiredBytes = requireNonNull(findLatestPendingAttempt()).estimatePlainSize();
+            if (!account.tryReserveFrames(requiredBytes, requiredBytes)) {
+                return false;
+            }
+        }
+        return replicas.getHedgePolicy().tryAcquireHedge();
     }
 
     private boolean isEligible(LeafConnection connection) {

@@ -3,6 +3,7 @@ package io.trimfan.root.engine;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
+import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.reuse.root.CacheMirror;
 import io.trimfan.reuse.root.DeltaWriter;
 import io.trimfan.reuse.root.KeySource;
@@ -12,6 +13,7 @@ import io.trimfan.reuse.root.SentRows;
 import io.trimfan.transport.Payload;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,11 @@ final class PayloadFactory {
         return snapshot;
     }
 
+    /** Returns a factory for a snapshot in which the fetch of {@code candidates} has failed. */
+    PayloadFactory withoutCandidates(BitSet candidates) {
+        return new PayloadFactory(worker, snapshot.withoutCandidates(candidates), keySource);
+    }
+
     /** Continues with a snapshot of the same revisions, in which more rows have their values. */
     void replaceSnapshot(FeatureSnapshot replacement) {
         worker.projector().releaseSnapshot(snapshot);
@@ -48,6 +55,10 @@ final class PayloadFactory {
     /** Whether {@code signature} gets candidate features, and all of them from the store. */
     boolean readsStoredCandidates(Signature signature) {
         return projectSnapshot(signature).readsStoredCandidates();
+    }
+
+    List<Unscored> listUnscored(Signature signature) {
+        return projectSnapshot(signature).getUnscored();
     }
 
     /** Whether any candidate has every feature of {@code signature}. */
@@ -63,11 +74,11 @@ final class PayloadFactory {
         });
     }
 
-    /** The content's size is an estimate, which needs no transposition. */
+    /** The content's size is a lower bound, because the snapshot may lack the values of the rows that are not inline. */
     PayloadContent describeRows(Signature signature, ReusePayload rows, BitSet inlineRows) {
         return new PayloadContent(
                 rows.getKeys().getRowCount(),
-                Payload.checkSize(rows.estimateRequiredBytes(inlineRows)),
+                Payload.checkSize(rows.getMinRequiredBytes(inlineRows)),
                 projectSnapshot(signature).getUnscored());
     }
 

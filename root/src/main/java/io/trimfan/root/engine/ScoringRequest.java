@@ -134,21 +134,22 @@ final class ScoringRequest implements FanOut.Listener {
                                 .predictDemand(
                                         Lists.transform(targets, target -> selectRoute(target, startNanos)),
                                         avoidedLeafIds,
-                                        query.candidateIds().length,
+                                        query,
                                         startNanos);
         RowCache.RequestLookup lookup =
                 context.rowCache().lookUpRequest(query.userId(), query.candidateIds(), groups, demand, startNanos);
         RowLookup user = lookup.user();
         RowLookup candidates = lookup.candidates();
         CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
+        // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
+        long maxWaitNanos = (responseDueNanos - startNanos) * 2 / 3;
         var _ = fetch.thenRun(() -> {
             // An outage fails fetches after varying times, which would look like a growing queue.
             if (user.isAnswered() && candidates.isAnswered()) {
-                context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos);
+                context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos, maxWaitNanos);
             }
         });
-        // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
-        long maxWaitNanos = (responseDueNanos - startNanos) * 2 / 3;
+
         getWorker()
                 .runWhenDone(
                         fetch,
@@ -221,8 +222,9 @@ final class ScoringRequest implements FanOut.Listener {
     @Override
     public void onResult(ScoreResult scoreResult) {
         long latencyNanos = getNanoTime() - permit.getAdmissionNanos();
-        permit.finishScoring(
-                fetchError == null && scoreResult.missingPartitions().isEmpty());
+        permit.finishScoring(fetchError == null
+                && scoreResult.timeline().fetchError() == null
+                && scoreResult.missingPartitions().isEmpty());
         context.metrics().recordResponse(scoreResult, latencyNanos, latencyNanos > timeoutNanos);
         result.complete(fetchError == null ? scoreResult : scoreResult.withFetchError(fetchError));
         if (targets.stream().anyMatch(PartitionTarget::needsShadow)) {

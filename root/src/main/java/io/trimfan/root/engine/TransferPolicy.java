@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.primitives.Ints;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.column.Column;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.reuse.root.CacheMirror;
 import io.trimfan.reuse.root.CacheMirrors;
 import io.trimfan.reuse.root.ContentKeys;
@@ -18,6 +20,7 @@ import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.replica.ByteBudget;
 import io.trimfan.root.replica.ClusterView;
 import io.trimfan.root.replica.LeafConnection;
+import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.transport.Frame;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -84,11 +87,11 @@ final class TransferPolicy {
      * Returns the rows whose values a request will send to the leaves of {@code routes}. A row that it overlooks costs a second fetch.
      * So the few rows that a warm alternative lacks are included, for a hedge. Any other alternative is added to {@code avoidedLeafIds}.
      */
-    ValueDemand predictDemand(Iterable<Route> routes, Set<String> avoidedLeafIds, int candidateCount, long nowNanos) {
+    ValueDemand predictDemand(Iterable<Route> routes, Set<String> avoidedLeafIds, ScoreQuery query, long nowNanos) {
         requestCount.incrementAndGet();
         mirrors.runMaintenance(nowNanos);
         largeFrameNanos.values().removeIf(sentNanos -> nowNanos - sentNanos >= FULL_FETCH_PERIOD_NANOS);
-        if (candidateCount < MIN_REUSE_CANDIDATE_COUNT
+        if (query.candidateIds().length < MIN_REUSE_CANDIDATE_COUNT
                 || nowNanos - startNanos < FULL_FETCH_PERIOD_NANOS
                 || !settings.trimming()) {
             return ValueDemand.ALWAYS;
@@ -98,7 +101,11 @@ final class TransferPolicy {
         for (Route route : routes) {
             for (LeafConnection connection : route.connections()) {
                 if (connection.equals(route.selected())) {
-                    if (!tryAddLeaf(filter, route.target(), connection, _ -> true)) {
+                    // A request that fetches fewer values may start again, which repeats its frames to every leaf.
+                    if (!connection.getByteBudget().canRepeatFrames()
+                            || readsInlineCandidates(
+                                    route.target().selectVersion(connection).signature(), query.features())
+                            || !tryAddLeaf(filter, route.target(), connection, _ -> true)) {
                         return ValueDemand.ALWAYS;
                     }
                 } else if (!avoidedLeafIds.contains(connection.getLeafId())
@@ -113,6 +120,15 @@ final class TransferPolicy {
         }
         avoidedLeafIds.addAll(uncoveredLeafIds);
         return filter::findNeededRows;
+    }
+
+    /** Whether {@code inline} replaces a candidate feature of {@code signature}, which makes the frame plain. */
+    private static boolean readsInlineCandidates(Signature signature, InlineFeatures inline) {
+        return inline.hasScope(Scope.CANDIDATE)
+                && inline.getColumns().stream()
+                        .map(Column::getFeature)
+                        .anyMatch(feature ->
+                                feature.scope() == Scope.CANDIDATE && signature.findFeature(feature.name()) != null);
     }
 
     /** Returns false if the leaf's next frame may need the values of most rows. */

@@ -18,12 +18,19 @@ import java.util.function.Consumer;
  * at about the same time share one fetch.
  */
 final class ValueLoader {
+    /** {@code unavailableCandidates} is empty exactly if the outcome is {@code LOADED}. */
+    interface Callback {
+        void onLoad(LoadOutcome outcome, BitSet unavailableCandidates);
+    }
+
+    private record Load(BitSet candidates, Callback callback) {}
+
     private final RowCache rowCache;
     private final Worker worker;
     private final FanOutInput input;
     private final PayloadFactory payloads;
     private final BitSet requestedCandidates = new BitSet(0);
-    private final List<Consumer<LoadOutcome>> callbacks = new ArrayList<>(0);
+    private final List<Load> loads = new ArrayList<>(0);
     private final Consumer<Runnable> stepRunner;
 
     /** {@code stepRunner} runs each asynchronous step, unless the fan-out has ended. */
@@ -40,44 +47,48 @@ final class ValueLoader {
         this.stepRunner = stepRunner;
     }
 
-    void loadValues(BitSet candidates, Consumer<LoadOutcome> callback) {
-        if (callbacks.isEmpty()) {
+    /** Returns a loader for another snapshot of the same fan-out. */
+    ValueLoader withPayloads(PayloadFactory otherPayloads) {
+        return new ValueLoader(rowCache, worker, input, otherPayloads, stepRunner);
+    }
+
+    void loadValues(BitSet candidates, Callback callback) {
+        if (loads.isEmpty()) {
             worker.scheduler().execute(() -> stepRunner.accept(this::startFetch));
         }
         requestedCandidates.or(candidates);
-        callbacks.add(callback);
+        loads.add(new Load(candidates, callback));
     }
 
     private void startFetch() {
         int[] indexes = requestedCandidates.stream().toArray();
-        List<Consumer<LoadOutcome>> waiting = List.copyOf(callbacks);
+        List<Load> waiting = List.copyOf(loads);
         requestedCandidates.clear();
-        callbacks.clear();
+        loads.clear();
         long[] candidateIds = payloads.getSnapshot().candidates().ids();
         long[] ids =
                 Arrays.stream(indexes).mapToLong(index -> candidateIds[index]).toArray();
         long nowNanos = worker.scheduler().getNanoTime();
         RowLookup lookup = rowCache.lookUpRows(Scope.CANDIDATE, ids, input.groups(), ValueDemand.ALWAYS, nowNanos);
-        // Half of the time is left for starting again with a new snapshot, and more if that alone would not allow it.
+        // The rest of the time is for scoring the other candidates, as after the first fetch.
         long remainingNanos = input.responseDueNanos() - nowNanos;
         long spareNanos = remainingNanos - input.timeoutNanos() / FanOutInput.RESTART_DIVISOR;
         worker.runWhenDone(
                 lookup.getCompletion(),
-                spareNanos > 0 ? Math.min(remainingNanos / 2, spareNanos * 3 / 4) : remainingNanos / 2,
+                Math.max(remainingNanos / 3, spareNanos * 7 / 8),
                 input.responseDueNanos(),
                 () -> stepRunner.accept(() -> finishFetch(indexes, lookup.collectRows(), waiting)));
     }
 
-    private void finishFetch(int[] indexes, FetchedRows loaded, List<Consumer<LoadOutcome>> waiting) {
+    private void finishFetch(int[] indexes, FetchedRows loaded, List<Load> waiting) {
         FeatureSnapshot snapshot = payloads.getSnapshot();
         FetchedRows merged = snapshot.candidates().mergeValues(indexes, loaded);
-        if (merged != null) {
-            payloads.replaceSnapshot(
-                    new FeatureSnapshot(snapshot.user(), merged, snapshot.inline(), snapshot.coldStart()));
+        payloads.replaceSnapshot(new FeatureSnapshot(snapshot.user(), merged, snapshot.inline(), snapshot.coldStart()));
+        LoadOutcome failure = loaded.failedIndexes().isEmpty() ? LoadOutcome.CHANGED : LoadOutcome.FAILED;
+        for (Load load : waiting) {
+            BitSet unavailable = merged.findRowsWithoutValues();
+            unavailable.and(load.candidates);
+            load.callback.onLoad(unavailable.isEmpty() ? LoadOutcome.LOADED : failure, unavailable);
         }
-        LoadOutcome outcome = merged != null
-                ? LoadOutcome.LOADED
-                : loaded.failedIndexes().isEmpty() ? LoadOutcome.CHANGED : LoadOutcome.FAILED;
-        waiting.forEach(callback -> callback.accept(outcome));
     }
 }

@@ -53,8 +53,11 @@ public final class VersionMetrics {
                 RootMetrics.createCounters(registry, "trimfan.root.unscored.candidates", tags, UnscoredReason.class);
     }
 
-    public void recordFrame(int frameLength, int requiredByteCount) {
+    public void recordSentBytes(int frameLength) {
         sentBytes.increment(frameLength);
+    }
+
+    public void recordRequiredBytes(int requiredByteCount) {
         requiredBytes.increment(requiredByteCount);
     }
 

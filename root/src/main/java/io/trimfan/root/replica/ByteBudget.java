@@ -46,6 +46,10 @@ public final class ByteBudget {
     @GuardedBy("this")
     private boolean initialized;
 
+    /** Of the latest first routing. */
+    @GuardedBy("this")
+    private long latestSentBytes;
+
     ByteBudget(int eventLoopCount, TrafficClock clock) {
         this.clock = clock;
         maxBalanceFrameCount = 2 * eventLoopCount + 2;
@@ -64,6 +68,11 @@ public final class ByteBudget {
     public Account openAccount(boolean firstRouting, long nowNanos) {
         clock.recordCall(nowNanos);
         return new Account(firstRouting);
+    }
+
+    /** Whether the savings would pay for sending the latest request's frames a second time. */
+    public synchronized boolean canRepeatFrames() {
+        return getAvailableBytes() >= latestSentBytes;
     }
 
     @GuardedBy("this")
@@ -122,10 +131,19 @@ public final class ByteBudget {
             return true;
         }
 
-        /** A later frame has more rows inline, so its estimate of {@code frameRequiredBytes} replaces the earlier one. */
+        /** {@code frameRequiredBytes} must be exact or a lower bound. An estimate would pay for bytes that the bound does not allow. */
         public void recordFrame(int payloadSize, int frameRequiredBytes) {
             sentBytes += FRAME_HEADER_BYTES + payloadSize;
-            requiredBytes = frameRequiredBytes;
+            recordRequiredBytes(frameRequiredBytes);
+        }
+
+        /** Raises the lower bound of the attempt's required bytes to {@code byteCount}. */
+        public void recordRequiredBytes(int byteCount) {
+            requiredBytes = Math.max(requiredBytes, byteCount);
+        }
+
+        public int getRequiredBytes() {
+            return requiredBytes;
         }
 
         /** Call once. */
@@ -137,6 +155,9 @@ public final class ByteBudget {
                 balanceBytes += Math.min(netBytes, Math.max(0, limitBytes - balanceBytes));
                 addToWindow((long) Math.floor(netBytes));
                 reservedBytes -= reservationBytes;
+                if (firstRouting && sentBytes > 0) {
+                    latestSentBytes = sentBytes;
+                }
             }
         }
 

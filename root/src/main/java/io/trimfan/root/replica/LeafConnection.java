@@ -151,6 +151,16 @@ public final class LeafConnection implements LinkListener {
         return true;
     }
 
+    /**
+     * Returns how long a frame may wait in the leaf's queue if its answer is due in {@code remainingNanos}. A saturated leaf keeps
+     * its queue at this limit, so without the time for the answer, all its answers would be late. See journal/unlanded/leaf-loss.md.
+     */
+    public int computeTimeoutMicros(long remainingNanos) {
+        // The idle latency is a minimum, and may be that of a much larger frame.
+        long answerNanos = Math.min(unansweredBytes.getIdleLatencyNanos() * 3 / 2, remainingNanos / 4);
+        return Math.clamp(NANOSECONDS.toMicros(remainingNanos - answerNanos), 0, Integer.MAX_VALUE);
+    }
+
     public void abandonAttempt(AttemptListener listener) {
         pendingRequests.abandonEntries(listener);
     }
@@ -165,6 +175,10 @@ public final class LeafConnection implements LinkListener {
 
     public boolean acceptsEmptyFrames() {
         return handshake.getProtocolVersion() >= Message.EMPTY_FRAME_PROTOCOL_VERSION;
+    }
+
+    public boolean measuresRequiredBytes() {
+        return handshake.getProtocolVersion() >= Message.REQUIRED_BYTES_PROTOCOL_VERSION;
     }
 
     public boolean acceptsDeltas() {
@@ -211,6 +225,11 @@ public final class LeafConnection implements LinkListener {
 
     boolean hasCapacity() {
         return !pendingRequests.isFull() && requireNonNull(link).isWritable();
+    }
+
+    /** Returns the longer of the expected latency and the age of the oldest unanswered frame. */
+    public long getBacklogNanos(long nowNanos) {
+        return Math.max(detector.estimateLatencyNanos(nowNanos), pendingRequests.getOldestAgeNanos(nowNanos));
     }
 
     public int getPendingCount() {
@@ -286,6 +305,7 @@ public final class LeafConnection implements LinkListener {
                 replaceAnnouncement(newAnnouncement);
             }
             case Message.PauseNotice notice -> pausing = notice.pausing();
+            case Message.Progress _ -> detector.recordProgress(nowNanos);
             case Message.CatalogReply reply
             when catalogListener != null -> {
                 Consumer<Message.CatalogReply> listener = catalogListener;

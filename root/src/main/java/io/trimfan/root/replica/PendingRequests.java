@@ -46,6 +46,11 @@ final class PendingRequests {
         return entries.size();
     }
 
+    /** Returns the age of the oldest entry, or 0 if there is none. */
+    long getOldestAgeNanos(long nowNanos) {
+        return entries.isEmpty() ? 0 : nowNanos - entries.getFirst().sentNanos;
+    }
+
     boolean isFull() {
         return entries.size() >= MAX_COUNT;
     }

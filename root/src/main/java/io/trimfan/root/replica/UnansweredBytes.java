@@ -12,6 +12,7 @@ final class UnansweredBytes {
     private final LinkBacklog backlog;
     private long byteCount;
     private long minRoundTripNanos = Long.MAX_VALUE;
+    private long idleLatencyNanos;
     private boolean counted = true;
     private long backlogBytes;
 
@@ -31,9 +32,15 @@ final class UnansweredBytes {
     void recordAnswer(int frameLength, long sentNanos, long scoringNanos, long queueNanos, long nowNanos) {
         long leafNanos = Math.clamp(scoringNanos, 0, Math.max(0, nowNanos - sentNanos));
         minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - sentNanos - leafNanos);
-        backlog.recordDelivery(frameLength, minRoundTripNanos + leafNanos, nowNanos);
+        idleLatencyNanos = minRoundTripNanos + leafNanos;
+        backlog.recordDelivery(frameLength, idleLatencyNanos, nowNanos);
         queuedFraction = Math.clamp((double) queueNanos / Math.max(1, nowNanos - sentNanos), 0, 1);
         addBytes(-frameLength, nowNanos);
+    }
+
+    /** Returns the latency that the latest frame would have had without any queue. */
+    long getIdleLatencyNanos() {
+        return idleLatencyNanos;
     }
 
     double getQueuedFraction() {

@@ -1,9 +1,12 @@
 package io.trimfan.root.scoring;
 
+import com.google.common.collect.Iterables;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.snapshot.Unscored;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One partition's validated answer.
@@ -21,5 +24,17 @@ public record PartitionResult(
         List<Unscored> unscored) {
     public SignatureId signatureId() {
         return signature.getId();
+    }
+
+    /** Returns a copy in which the candidates of {@code added} are unscored too. */
+    public PartitionResult withUnscored(List<Unscored> added) {
+        float[] keptScores = scores.clone();
+        Map<Integer, Unscored> byIndex = new TreeMap<>();
+        for (Unscored candidate : Iterables.concat(unscored, added)) {
+            keptScores[candidate.index()] = Float.NaN;
+            byIndex.put(candidate.index(), candidate);
+        }
+        return new PartitionResult(
+                partition, model, version, signature, leafId, keptScores, List.copyOf(byIndex.values()));
     }
 }

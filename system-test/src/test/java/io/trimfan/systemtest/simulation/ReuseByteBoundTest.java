@@ -1,7 +1,9 @@
 package io.trimfan.systemtest.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.collect.Iterables;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.feature.Feature;
@@ -11,10 +13,13 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.reuse.leaf.TrimmedRowCache;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -121,6 +126,101 @@ class ReuseByteBoundTest {
         }
     }
 
+    /** One request in 20 takes a leaf 60 ms, which is longer than the silence after which a root fails over. */
+    @Test
+    void boundHoldsWhenFewRequestsAreLarge() {
+        try (ReuseFixture fixture = createFixture(5000, TrimmedRowCache.MIN_CAPACITY)) {
+            SimulatedCluster cluster = fixture.cluster;
+            deployVectorModel(fixture, 512);
+            cluster.leaves.values().forEach(leaf -> leaf.process().rowScoringNanos = 60_000_000 / 30);
+            cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
+            for (int index = 0; index < 400; index++) {
+                long[] ids = fixture.drawCandidateIds(index % 20 == 19 ? 30 : 2);
+                cluster.requestFactory = timeout -> new CheckedRequest(cluster, timeout, ids, List.of(), false);
+                cluster.runTraffic(1);
+            }
+
+            assertThat(cluster.results).allMatch(CheckedRequest::isComplete);
+            assertThat(cluster.sumRootCounters("trimfan.root.failovers")).isZero();
+            assertThat(cluster.leaves.values().stream().map(LeafBytes::of))
+                    .allMatch(bytes -> bytes.received() <= 1.1 * bytes.required());
+        }
+    }
+
+    @Test
+    void boundHoldsWhenRecurringRowsAreSmall() {
+        try (ReuseFixture fixture = new ReuseFixture(1, 20_000, 64 << 20, 8 << 20)) {
+            FeatureGroup group = fixture.cluster.registry.addGroup(
+                    Feature.of("viewer_ids", Scope.CANDIDATE, ValueType.INT64).asList());
+            Feature feature = group.features().getFirst();
+            int recurringCount = 30;
+            for (int index = 0; index < fixture.candidateIds.size(); index++) {
+                fixture.cluster.store.writeGroup(
+                        GroupLayout.of(group),
+                        fixture.candidateIds.get(index),
+                        Map.of(
+                                feature.name(),
+                                FeatureValue.ofLongs(feature, new long[index < recurringCount ? 0 : 12])));
+            }
+            fixture.deployVersions(feature::equals);
+            Iterator<Long> newIds =
+                    Iterables.skip(fixture.candidateIds, recurringCount).iterator();
+
+            assertByteBound(
+                    fixture,
+                    () -> IntStream.range(0, 3 * recurringCount)
+                            .mapToLong(
+                                    index -> index < recurringCount ? fixture.candidateIds.get(index) : newIds.next())
+                            .toArray(),
+                    4000);
+        }
+    }
+
+    /** The second model reads no candidate feature, so only a restart repeats its frames. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void boundHoldsWhenRequestsRestart(boolean overridesFeature) {
+        try (ReuseFixture fixture = createFixture(300, overridesFeature ? ReuseFixture.LARGE_CACHE_BYTES : 26_624)) {
+            SimulatedCluster cluster = fixture.cluster;
+            Feature vector = cluster.registry
+                    .addGroup(Feature.of("vector", Scope.CANDIDATE, ValueType.INT64)
+                            .withDimension(8))
+                    .features()
+                    .getFirst();
+            Feature userVector = cluster.registry
+                    .addGroup(Feature.of("user_vector", Scope.USER, ValueType.INT64)
+                            .withDimension(256))
+                    .features()
+                    .getFirst();
+            cluster.registry.getState().catalog().getGroups().stream()
+                    .filter(group -> group.scope().isStored())
+                    .forEach(cluster.store::backfillGroup);
+            cluster.registry.startCanary("click", cluster.registry.publishVersion("click", vector::equals), 100);
+            cluster.registry.startCanary("share", cluster.registry.publishVersion("share", userVector::equals), 100);
+            cluster.events.advanceMillis(2000);
+            cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
+            fixture.enableChangeFeed();
+            cluster.requestFactory = timeout -> {
+                // These writes land between the request's first fetch and any second one.
+                cluster.events.scheduleAfterMillis(1, () -> fixture.updateCandidates(fixture.drawCandidateIds(5)));
+                return new CheckedRequest(
+                        cluster,
+                        timeout,
+                        fixture.drawCandidateIds(ReuseFixture.CANDIDATES_PER_REQUEST),
+                        overridesFeature && cluster.random.nextBoolean() ? List.of(vector) : List.of(),
+                        false);
+            };
+
+            for (int index = 0; index < 300; index++) {
+                assertThat(cluster.runTraffic(1)).allMatch(CheckedRequest::isComplete);
+                cluster.events.advanceMillis(1000);
+            }
+
+            assertThat(cluster.leaves.values().stream().map(LeafBytes::of))
+                    .allMatch(bytes -> bytes.received() <= 1.1 * bytes.required());
+        }
+    }
+
     private static ReuseFixture createFixture(int candidateCount, long leafCacheBytes) {
         return new ReuseFixture(1, candidateCount, ReuseFixture.SMALL_ROOT_CACHE_BYTES, leafCacheBytes);
     }
@@ -150,6 +250,9 @@ class ReuseByteBoundTest {
         cluster.leaves.forEach((leafId, leaf) -> {
             double receivedBytes =
                     leaf.meters().counter("trimfan.leaf.received.bytes").count();
+            assertThat(LeafBytes.of(leaf).required())
+                    .as("required bytes that %s counted", leafId)
+                    .isCloseTo(requiredBytes.get(leafId), withinPercentage(3));
             assertThat(receivedBytes / requiredBytes.get(leafId))
                     .as("byte ratio of %s", leafId)
                     .isLessThanOrEqualTo(1.1);

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One way at a time in which a root's belief about a leaf's cache is wrong. Every score is checked against the reference. */
 @ExtendWith(QuietLogs.class)
@@ -282,6 +283,43 @@ class ReuseScenarioTest {
                 .hasSizeBetween(1, CANDIDATES_PER_REQUEST - 1)
                 .extracting(Unscored::reason)
                 .containsOnly(UnscoredReason.FETCH_FAILED);
+    }
+
+    /** The first fetch waits for the stalled shard, which leaves no time to start again once a leaf lacks one of its rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {64, 96, 128})
+    void stalledShardFailsOnlyItsOwnCandidatesWhenLeavesEvictRows(int leafCacheKilobytes) {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, leafCacheKilobytes << 10);
+        stallOddShard();
+
+        assertOnlyOddCandidatesFail(cluster.runTraffic(3000));
+    }
+
+    @Test
+    void stalledShardFailsOnlyItsOwnCandidatesWhenLeavesHaveRestarted() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        restartPartition();
+        stallOddShard();
+        long[] ids = fixture.drawCandidateIds(CANDIDATES_PER_REQUEST);
+        ids[0] |= 1;
+        fixture.invalidateCandidates(ids[0]);
+
+        assertOnlyOddCandidatesFail(List.of(scoreCandidates(ids)));
+        assertThat(fixture.countValueLoads("FAILED")).isPositive();
+    }
+
+    private void stallOddShard() {
+        cluster.store.isOddShardStalled = true;
+        cluster.forEachProcess(process -> process.sendDelayMillis = 2);
+    }
+
+    private static void assertOnlyOddCandidatesFail(List<ScoreResult> results) {
+        assertThat(results).isNotEmpty().allSatisfy(result -> {
+            assertThat(result.missingPartitions()).isEmpty();
+            assertThat(result.results())
+                    .flatExtracting(PartitionResult::unscored)
+                    .allMatch(unscored -> result.snapshot().candidates().ids()[unscored.index()] % 2 == 1);
+        });
     }
 
     @Test

@@ -17,6 +17,8 @@ import java.util.random.RandomGenerator;
 
 /** One end of a connection that carries really encoded frames, in order, each with its own random delay. */
 final class SimulatedLink implements Link {
+    private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(12);
+
     private final EventQueue events;
     private final RandomGenerator random;
     private final SimulatedProcess process;
@@ -24,6 +26,7 @@ final class SimulatedLink implements Link {
     private SimulatedLink peer;
     private long lastDeliveryNanos;
     private boolean closed;
+    private boolean hasSentWelcome;
 
     private SimulatedLink(EventQueue events, RandomGenerator random, SimulatedProcess process, LinkListener listener) {
         this.events = events;
@@ -49,13 +52,15 @@ final class SimulatedLink implements Link {
     @Override
     public int send(Message message) {
         int scoringNanos = message instanceof Message.ScoreReply reply
-                ? (int) process.scoringNanos.applyAsLong(reply.version())
+                ? (int) (process.scoringNanos.applyAsLong(reply.version())
+                        + process.rowScoringNanos * reply.scores().length)
                 : 0;
         ByteBuf frame = MessageCodec.encode(
                         scoringNanos == 0 ? message : setScoringTime((Message.ScoreReply) message, scoringNanos))
                 .joinBuffers();
         ByteBuf bytes = Unpooled.buffer().writeBytes(frame);
         frame.release();
+        hasSentWelcome |= message instanceof Message.Welcome;
         boolean corrupt = process.corruptNextFrame;
         if (corrupt) {
             process.corruptNextFrame = false;
@@ -63,7 +68,18 @@ final class SimulatedLink implements Link {
             bytes.setByte(index, bytes.getByte(index) ^ (1 << random.nextInt(Byte.SIZE)));
         }
         if (message instanceof Message.ScoreRequest || message instanceof Message.ScoreReply) {
-            lastDeliveryNanos = Math.max(lastDeliveryNanos, process.consumeFrameCpu(scoringNanos));
+            long endNanos = process.consumeFrameCpu(scoringNanos);
+            for (long nanos = endNanos - scoringNanos + PROGRESS_INTERVAL_NANOS;
+                    nanos < endNanos;
+                    nanos += PROGRESS_INTERVAL_NANOS) {
+                for (SimulatedLink link : process.links) {
+                    link.sendProgressAt(nanos);
+                }
+            }
+            lastDeliveryNanos = Math.max(lastDeliveryNanos, endNanos);
+        }
+        if (peer.process.crashed) {
+            peer.close();
         }
         if (!closed) {
             Runnable delivery = () -> scheduleDelivery(() -> peer.receiveFrame(bytes, corrupt));
@@ -76,6 +92,14 @@ final class SimulatedLink implements Link {
         return bytes.readableBytes();
     }
 
+    /** Stands in for the leaf's own reports, which need a clock that advances while it scores. */
+    private void sendProgressAt(long nanos) {
+        if (hasSentWelcome) {
+            lastDeliveryNanos = Math.max(lastDeliveryNanos, nanos);
+            send(new Message.Progress());
+        }
+    }
+
     /** The simulated clock stands still while a leaf scores. */
     private static Message setScoringTime(Message.ScoreReply reply, int scoringNanos) {
         return new Message.ScoreReply(
@@ -86,7 +110,8 @@ final class SimulatedLink implements Link {
                 reply.scores(),
                 reply.cacheReport(),
                 scoringNanos,
-                reply.queueNanos());
+                reply.queueNanos(),
+                reply.requiredBytes());
     }
 
     /** Holds back what this end sends, as TCP does until it has retransmitted a lost packet. */

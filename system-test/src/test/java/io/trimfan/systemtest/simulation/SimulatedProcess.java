@@ -28,6 +28,8 @@ final class SimulatedProcess implements Scheduler {
 
     /** The CPU time that a leaf takes to score one frame with a version. */
     ToLongFunction<String> scoringNanos = _ -> 0;
+    /** The CPU time that a leaf takes in addition for each row. */
+    long rowScoringNanos;
 
     boolean registryReachable = true;
     boolean crashed;
@@ -83,6 +85,11 @@ final class SimulatedProcess implements Scheduler {
     void crash() {
         crashed = true;
         List.copyOf(links).forEach(SimulatedLink::close);
+    }
+
+    /** Crashes without closing connections. The host is back at once, and resets each one when it next receives on it. */
+    void losePower() {
+        crashed = true;
     }
 
     void runAt(long nanos, Runnable task) {

@@ -25,6 +25,7 @@ import java.util.random.RandomGenerator;
 /** A feature store with random latency and a change feed, which remembers every revision for the checker. */
 final class SimulatedStore implements RowSource {
     static final int ENTITY_COUNT = 24;
+    private static final long FULL_QUEUE_NANOS = 200_000_000;
 
     record Write(Scope scope, long id, long nanos, Map<String, FeatureValue> values, Row row) {}
 
@@ -37,6 +38,8 @@ final class SimulatedStore implements RowSource {
     boolean stalled;
     /** Whether only the fetches of candidates hang. */
     boolean areCandidatesStalled;
+    /** Whether the fetches of candidates with odd IDs hang, as those of one shard would. */
+    boolean isOddShardStalled;
     /** Whether every fetch fails at the time at which it would have been answered. */
     boolean failsAfterDelay;
     /** Whether any fetch has met a store that was stalled or unavailable. */
@@ -45,6 +48,12 @@ final class SimulatedStore implements RowSource {
     boolean reportsChangedGroups = true;
     /** The time that the store's one thread takes for each fetch of a user. */
     long userFetchNanos;
+    /** A latency of every fetch that does not depend on the load. */
+    long fixedDelayNanos;
+    /** A slower fetch fails after this time, but still occupies the store. */
+    long fetchTimeoutNanos = Long.MAX_VALUE;
+    /** The share of the fetches of users that time out while the backlog exceeds {@link #FULL_QUEUE_NANOS}. */
+    double fullQueueFailureShare;
 
     /** The candidates that exist besides the first {@link #ENTITY_COUNT}. */
     final List<Long> addedCandidateIds = new ArrayList<>();
@@ -63,6 +72,11 @@ final class SimulatedStore implements RowSource {
         this.events = events;
         this.random = random;
         values = new RandomValues(random.nextLong(), 0.5);
+    }
+
+    /** Queues work of other clients, which takes {@code backlogNanos}. */
+    void addBacklog(long backlogNanos) {
+        idleNanos = Math.max(idleNanos, events.getNanoTime()) + backlogNanos;
     }
 
     void restart() {
@@ -149,6 +163,16 @@ final class SimulatedStore implements RowSource {
 
     @Override
     public List<FetchPart<List<RowRead>>> startFetch(List<EntityKey> keys) {
+        if (isOddShardStalled) {
+            return FetchPart.startParts(
+                    keys,
+                    key -> key,
+                    1,
+                    (key, _) -> (key.scope() == Scope.CANDIDATE && key.id() % 2 == 1
+                                    ? stalledFetch
+                                    : fetchRows(key.scope(), new long[] {key.id()}))
+                            .thenApply(rows -> List.of(RowRead.ofCurrent(rows[0]))));
+        }
         return RowSource.ofScopes(this::fetchRows).startFetch(keys);
     }
 
@@ -167,8 +191,17 @@ final class SimulatedStore implements RowSource {
                 .map(write -> write == null ? null : write.row)
                 .toArray(Row[]::new);
         CompletableFuture<Row[]> result = new CompletableFuture<>();
-        idleNanos = Math.max(idleNanos, events.getNanoTime()) + (scope == Scope.USER ? userFetchNanos : 0);
-        events.scheduleAt(idleNanos + 1_000_000L * random.nextInt(4), () -> result.complete(rows));
+        addBacklog(scope == Scope.USER ? userFetchNanos : 0);
+        long answerNanos = idleNanos + fixedDelayNanos + 1_000_000L * random.nextInt(4);
+        long latencyNanos = answerNanos - events.getNanoTime();
+        boolean mayFail = fullQueueFailureShare > 0 && scope == Scope.USER && latencyNanos > FULL_QUEUE_NANOS;
+        if (latencyNanos > fetchTimeoutNanos || (mayFail && random.nextDouble() < fullQueueFailureShare)) {
+            events.scheduleAt(
+                    events.getNanoTime() + fetchTimeoutNanos,
+                    () -> result.completeExceptionally(new IOException("the fetch timed out")));
+        } else {
+            events.scheduleAt(answerNanos, () -> result.complete(rows));
+        }
         return failsAfterDelay
                 ? result.thenCompose(_ -> CompletableFuture.failedFuture(new IOException("the fetch timed out")))
                 : result;

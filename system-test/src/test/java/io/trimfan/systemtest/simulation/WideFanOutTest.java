@@ -3,6 +3,7 @@ package io.trimfan.systemtest.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,5 +49,20 @@ class WideFanOutTest {
 
         assertThat(cluster.runTraffic(1000)).isNotEmpty().allMatch(CheckedRequest::isComplete);
         assertThat(cluster.sumRootCounters("trimfan.root.hedges")).isPositive();
+    }
+
+    @Test
+    void requestWhoseCallsAllWentToOneFailedMachineFailsOver() {
+        // A slower second machine makes every partition prefer the first.
+        forEachLeafOfMachine(1, leaf -> leaf.sendDelayMillis = 20);
+        cluster.runTraffic(1000);
+        forEachLeafOfMachine(0, leaf -> leaf.pauseMillis(3000));
+
+        assertThat(cluster.runTraffic(300)).isNotEmpty().allMatch(CheckedRequest::isComplete);
+    }
+
+    private void forEachLeafOfMachine(int replicaIndex, Consumer<SimulatedProcess> action) {
+        IntStream.range(0, PARTITION_COUNT)
+                .forEach(index -> action.accept(cluster.getLeafProcess("p" + index + "-" + replicaIndex)));
     }
 }

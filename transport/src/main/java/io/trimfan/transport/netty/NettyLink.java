@@ -68,6 +68,11 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     }
 
     @Override
+    public void flush() {
+        flushes.flushChannels();
+    }
+
+    @Override
     public boolean isLocal() {
         return local;
     }
@@ -119,6 +124,8 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
                 lastFlushNanos = System.nanoTime();
             }
             maxBodyLength = Frame.MAX_BODY_LENGTH;
+        } else {
+            listener.onPartialFrame();
         }
     }
 
