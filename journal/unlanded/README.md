@@ -11,3 +11,5 @@ The fixes among them were brought over with their tests:
 - Cold roots kept a saturated store too slow for any request: [store-overload.md](store-overload.md), with `SaturatedStoreTest`. As written, that rule took the backlog of a
   resumed shard for overload, which the script of [K78](../k78-stalled-shard-costs-partitions.md) showed. It now leaves out a queue that drains quickly.
 - A benchmark's driver group could wait 300 s at its end: [two-core-tests.md](two-core-tests.md) has the cause. No test shows it.
+
+The fix for a [nearly full row directory](ten-million-posts.md) was left: it redesigns the table, and the fault costs bytes only within the bound.
