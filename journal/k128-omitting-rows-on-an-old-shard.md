@@ -14,3 +14,5 @@ those rows, and their calls fail with `UNAVAILABLE`. The check is in the client 
 
 **Cost.** Upgraded roots and commands refuse such rows until the shard is upgraded, and each group commit that has one costs an extra entry meanwhile.
 On SQLite and Valkey, nothing tells a new root that an old one still writes, so the upgrade step remains.
+
+The tester's script stops at the refusal. A copy that repeats a refused first write with the feature, and expects the same scores, passes.

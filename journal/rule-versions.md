@@ -30,3 +30,6 @@ leaves backups in their format.
 
 `EarlierReleaseTest` opens a directory and log that 729a25e9 wrote, and compares every entity with that release's own scan.
 `ChangeRuleTest.ruleVersion1KeepsAndDeletesHeldUpdates` alternates the versions on one entity.
+
+Three voters and a listener of 729a25e9 were also upgraded one at a time under 12,487 writes, updates and deletions with event times and TTLs, with no
+snapshot. No call failed. The four replicas were equal byte for byte after each step, and after a kill and replay. No update was held until the listener had been upgraded.
