@@ -201,10 +201,14 @@ final class GatedQuorumPeer extends QuorumPeer {
         return result.state() == Future.State.SUCCESS ? result.resultNow() : null;
     }
 
+    /** Runs before this member acknowledges the elected leader. */
     private void recordDecision(Decision decision) {
         if (decision == Decision.VOTE_AFTER_POSSIBLE_LOSS || decision == Decision.VOTE_BY_OVERRIDE) {
-            LOGGER.warn(
-                    "Changes may have been lost, so compare 'rollout history' and 'model list' with what you expect");
+            try {
+                new LossMarker(options.dataDirectory()).createFile();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
         if (decision == Decision.VOTE_BY_OVERRIDE) {
             // An unreachable member may have led an epoch that no voter saw. Reusing its zxids would corrupt that

@@ -116,10 +116,7 @@ public final class RegistryServer implements AutoCloseable {
         }
     }
 
-    /**
-     * Starts a new epoch under every leader. Only a voter of the gate can suspect a loss, and it may be killed before it
-     * acts. When all disks are equally old, no member can.
-     */
+    /** Under every leader, finishes an epoch that any member has begun, and starts one if there is a reason. */
     private void runInitializer() {
         try {
             EpochTrigger handledTrigger = null;
@@ -159,7 +156,7 @@ public final class RegistryServer implements AutoCloseable {
     }
 
     /** Returns false if the quorum was lost meanwhile. */
-    private boolean tryInitializeCluster(long leaderEpoch) {
+    private boolean tryInitializeCluster(long leaderEpoch) throws IOException {
         HostAndPort address =
                 HostAndPort.fromParts(options.getMember(options.id()).host(), options.clientPort());
         try (RegistryClient client = RegistryClient.connect(address.toString(), options.credentials())) {
@@ -168,7 +165,13 @@ public final class RegistryServer implements AutoCloseable {
                 znodes.applyAccessPolicy(RegistryPaths.BASE);
                 return true;
             });
-            LOGGER.info("The registry is in epoch {}", new RecoveryAdmin(client).startNewEpoch(leaderEpoch));
+            LossMarker marker = new LossMarker(options.dataDirectory());
+            boolean suspectsLoss = marker.isPresent();
+            long epoch = new RecoveryAdmin(client).startNewEpoch(suspectsLoss ? leaderEpoch : 0);
+            if (suspectsLoss) {
+                LOGGER.warn("Started registry epoch {}, because changes may have been lost", epoch);
+                marker.deleteFile();
+            }
             return true;
         } catch (TrimfanException e) {
             if (e.getCode() != Code.UNAVAILABLE) {

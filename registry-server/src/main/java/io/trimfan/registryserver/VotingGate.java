@@ -16,9 +16,9 @@ final class VotingGate {
         WAIT,
         FOLLOW,
         VOTE,
-        /** Less than a quorum has the longest log, so a longer one may have been lost. */
+        /** Less than a quorum has the longest log, so a longer one may have been lost. Starts a new epoch. */
         VOTE_AFTER_POSSIBLE_LOSS,
-        /** An unreachable member may have a longer log. */
+        /** An unreachable member may have a longer log. Starts a new epoch. */
         VOTE_BY_OVERRIDE
     }
 

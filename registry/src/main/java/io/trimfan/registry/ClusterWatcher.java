@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.zookeeper.WatchedEvent;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps one node's view of the registry current, reading again only the znodes whose watches fired.
  *
  * <p>The watches are one-time: unlike persistent ones, they report changes made during a disconnection, so a
- * reconnection within the session reads nothing.
+ * reconnection within the session reads only the topology and the deployments.
  */
 final class ClusterWatcher implements Watcher, AutoCloseable {
     private record Endpoints(List<LeafEndpoint> leaves) {}
@@ -44,6 +45,7 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
     private final Set<String> changedPaths = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ClusterState deliveredState;
     private volatile boolean isSynchronized;
+    private final AtomicBoolean hasReconnected = new AtomicBoolean();
 
     // Only the task's thread accesses these.
     private final Map<String, Object> valueByPath = new HashMap<>();
@@ -57,6 +59,7 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
         this.listener = listener;
         session.addConnectionListener(isConnected -> {
             if (isConnected) {
+                hasReconnected.set(true);
                 task.requestRun();
             } else {
                 isSynchronized = false;
@@ -102,6 +105,13 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
             znodes.syncWithLeader();
             sessionId = znodes.getSessionId();
             valueByPath.clear();
+        }
+        // No watch fires for a change that the registry has lost, and a session can survive that.
+        if (hasReconnected.getAndSet(false)) {
+            valueByPath
+                    .keySet()
+                    .removeIf(
+                            path -> path.equals(RegistryPaths.TOPOLOGY) || path.startsWith(RegistryPaths.DEPLOYMENTS));
         }
         // A new epoch may follow a loss of changes, for which no other watch fires.
         if (changedPaths.remove(RegistryPaths.CLUSTER)) {

@@ -191,15 +191,16 @@ class RegistryFaultTest {
         assertNoQuorum(members.subList(1, 3));
     }
 
+    /** A new epoch makes every leaf load its models again. */
     @Test
-    void leaderStartsNewEpochWithoutMemberThatSuspectedLoss() {
+    void ordinaryElectionStartsNoEpoch() {
         long epoch = readTopology().revision().epoch();
 
         processes.killNode(listMembersLeaderFirst().getFirst());
+        await().atMost(TestCluster.TIMEOUT).ignoreExceptions().until(() -> readTopology() != null);
+        startAllMembers();
 
-        await().atMost(TestCluster.TIMEOUT)
-                .ignoreExceptions()
-                .until(() -> readTopology().revision().epoch() > epoch);
+        assertThat(readTopology().revision().epoch()).isEqualTo(epoch);
     }
 
     @Test

@@ -67,8 +67,11 @@ class RecoveryAdminTest {
                 .revision()
                 .epoch();
         REGISTRY.stopServer();
+        // A member that is killed between its vote and the epoch leaves this file.
+        Path marker = Files.createFile(REGISTRY.getDataDirectory().resolve("new-epoch-required"));
         REGISTRY.startServer();
 
+        assertThat(marker).doesNotExist();
         RegistryClient client = REGISTRY.connectClient();
         assertThat(listWithoutEpochs(client)).isEqualTo(expected);
         assertThat(new RolloutAdmin(client).listDeployments())
@@ -93,6 +96,8 @@ class RecoveryAdminTest {
         resetServer();
         REGISTRY.createCluster();
         RegistryClient leaf = REGISTRY.connectClient();
+        List<ClusterState> states = new CopyOnWriteArrayList<>();
+        leaf.watchPartition("p0", states::add);
         leaf.registerLeaf(createLeaf("p0-0", 100, "1"));
         waitForLeafVersion("1");
         REGISTRY.stopServer();
@@ -103,6 +108,8 @@ class RecoveryAdminTest {
                 .revision();
         leaf.registerLeaf(createLeaf("p0-0", 100, "2"));
         waitForLeafVersion("2");
+        await().until(() -> !states.isEmpty()
+                && states.getLast().deployments().get("click").revision().equals(lostRevision));
 
         REGISTRY.stopServer();
         REGISTRY.deleteData();
@@ -112,9 +119,9 @@ class RecoveryAdminTest {
         REGISTRY.stopServer();
         REGISTRY.startServer();
 
-        Deployment surviving = new RolloutAdmin(REGISTRY.connectClient()).getDeployment("click");
-        assertThat(surviving.stableVersion()).isEqualTo("1");
-        assertThat(surviving.revision()).isGreaterThan(lostRevision);
+        await().until(() ->
+                states.getLast().deployments().get("click").revision().isAfter(lostRevision));
+        assertThat(states.getLast().deployments().get("click").stableVersion()).isEqualTo("1");
         waitForLeafVersion("2");
     }
 

@@ -32,9 +32,9 @@ public final class RecoveryAdmin {
     }
 
     /**
-     * Makes the stored topology and deployments supersede any that nodes remember, once for each ZooKeeper leader and for
-     * each epoch that a node has reported. The deployments may exceed one transaction, so they follow one by one, and any
-     * caller finishes what another has begun. Returns the registry's epoch.
+     * Makes the stored topology and deployments supersede any that nodes remember, if a node has reported its epoch or no
+     * epoch has begun since ZooKeeper's {@code leaderEpoch}. Leaves then load their models again. The deployments may exceed
+     * one transaction, so they follow one by one, and any caller finishes what another has begun. Returns the registry's epoch.
      */
     @CanIgnoreReturnValue
     public long startNewEpoch(long leaderEpoch) {
