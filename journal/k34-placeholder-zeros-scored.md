@@ -6,7 +6,8 @@ writer omitted it. After `admin restore`, the restored model scored 0 for it, as
 
 **Cause.** The row did not record that the value was a placeholder. Only the registry's list of retired features protected it.
 
-**Fix.** Such a row gets its own layout, which defines the omitted features as nullable and holds no value for them. Every release already
+**Fix.** Such a row gets its own layout, which defines the group's retired features as nullable, and the omitted ones are null. The first version had a layout for each set of
+omitted features, and caused K128 and K130 to K133. Every release already
 treats a feature that a row defines differently as absent, so old roots list the candidate as `GROUP_NOT_WRITTEN` too, and no stored format
 changes. From [rule version 2](rule-versions.md) on, updates, held updates and event times treat all forms of a group as one group.
 
@@ -20,5 +21,4 @@ Other options:
 
 **Cost.** While a request's rows have several forms of a group, the root converts them to one before it transposes them. That cost was not
 measured. A root of 0.2.0 converts them value by value, which is much slower, and skips updates of such a row on SQLite or Valkey. Zeros
-that 0.2.0 stored cannot be told from values, so `--undo` still asks for `--reloaded`. If an update of an omitted feature arrives before its
-row's write, the value is stored, but the feature stays absent until it is written again.
+that 0.2.0 stored cannot be told from values, so `--undo` still asks for `--reloaded`. 

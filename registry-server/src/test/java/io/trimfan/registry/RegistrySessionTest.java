@@ -121,6 +121,20 @@ class RegistrySessionTest {
         }
     }
 
+    @Test
+    void sessionIsResponsiveOnlyWhileItsRequestsAreAnswered() throws IOException {
+        REGISTRY.createCluster();
+        try (RegistryProxy proxy = REGISTRY.startProxy();
+                RegistryClient client = REGISTRY.connectThroughProxies(proxy)) {
+            proxy.setInterceptor(_ -> Action.DROP_REQUEST);
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> !client.getSession().isResponsive());
+
+            proxy.setInterceptor(_ -> Action.FORWARD);
+            await().atMost(Duration.ofMinutes(1)).until(client.getSession()::isResponsive);
+        }
+    }
+
     /** Drops the response to the first commit, and runs {@code beforeRetry} before the transaction's next attempt. */
     private static AtomicBoolean dropCommitResponse(RegistryProxy proxy, Runnable beforeRetry) {
         AtomicBoolean isDropped = new AtomicBoolean();

@@ -10,21 +10,15 @@ import io.trimfan.core.value.ElementCodec;
 import io.trimfan.core.value.FeatureValue;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs rows of one group, allocating only the result. Set features in any order by their index in the layout, then
  * call {@link #finish}. After a setter fails, call {@link #reset} to discard the row. Not thread-safe.
  */
 public final class GroupWriter {
-    /**
-     * Each set of omitted features is a layout, which every store and root keeps. Further sets share the layout in which every
-     * retired feature is nullable.
-     */
-    private static final int MAX_OMISSION_SET_COUNT = 64;
 
     private final GroupLayout layout;
     private final Feature[] features;
@@ -34,7 +28,7 @@ public final class GroupWriter {
     private final boolean[] missing;
     private final boolean[] noneMissing;
     private final int[] retiredIndexes;
-    private final Map<BitSet, GroupWriter> writersByOmissions = new HashMap<>();
+    private @Nullable GroupWriter omittingWriter;
 
     // Where a vector, list or string is staged: the prefix, or its own array if it belongs to the variable section.
     private final byte[][] buffers;
@@ -170,11 +164,14 @@ public final class GroupWriter {
 
     /** Moves the staged values to a writer of the other layout, whose features have the same indexes. */
     private PackedGroup packWithout(BitSet omitted) {
-        BitSet form = (BitSet) omitted.clone();
-        if (writersByOmissions.size() >= MAX_OMISSION_SET_COUNT && !writersByOmissions.containsKey(form)) {
-            Arrays.stream(retiredIndexes).forEach(form::set);
+        if (omittingWriter == null) {
+            // Stores keep every layout for good, so there is one for all retired features, whichever of them a row
+            // omits.
+            BitSet indexes = new BitSet();
+            Arrays.stream(retiredIndexes).forEach(indexes::set);
+            omittingWriter = new GroupWriter(layout.omitFeatures(indexes));
         }
-        GroupWriter target = writersByOmissions.computeIfAbsent(form, _ -> new GroupWriter(layout.omitFeatures(form)));
+        GroupWriter target = omittingWriter;
         target.reset();
         for (int index = 0; index < features.length; index++) {
             if (omitted.get(index) || !layout.isPresent(index, prefix, 0)) {

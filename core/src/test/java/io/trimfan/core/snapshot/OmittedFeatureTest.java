@@ -51,9 +51,9 @@ class OmittedFeatureTest {
 
     @Test
     void omittedFeatureIsAbsent() {
-        for (int bit = 0; bit < RETIRED.size(); bit++) {
-            Feature feature = RETIRED.get(bit);
-            int mask = 1 << bit;
+        // A root's OmissionResolver makes the other retired features of such a row readable.
+        int mask = (1 << RETIRED.size()) - 1;
+        for (Feature feature : RETIRED) {
 
             assertThat(new Projector()
                             .project(snapshot, Signature.of(List.of(feature)))

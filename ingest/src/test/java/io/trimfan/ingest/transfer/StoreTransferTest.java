@@ -14,6 +14,9 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.GroupWriter;
+import io.trimfan.core.row.PackedGroup;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.backend.StoreScan;
@@ -23,6 +26,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -166,6 +170,19 @@ class StoreTransferTest {
         Files.writeString(manifestFile, manifest);
 
         assertThat(restoreBackup()).isEqualTo(counts).isEqualTo(new EntityCounts(0, 100, 0));
+    }
+
+    @Test
+    void rowThatOmitsAFeatureIsRestoredAfterItsRetirementIsUndone() {
+        GroupLayout layout = createGroup("tags").layout();
+        PackedGroup omitting =
+                new GroupWriter(layout, Set.of(layout.getFeatures().getFirst().name())).finish();
+        awaitResult(source.writeRows(CANDIDATE, createWrites(100, 1, omitting)));
+        EntityCounts counts =
+                StoreTransfer.createBackup(getUri("source"), directory.resolve("backup"), Credentials.NONE);
+        catalog = Catalog.of(layout.getFeatures());
+
+        assertThat(restoreBackup()).isEqualTo(counts);
     }
 
     private EntityCounts restoreBackup() {

@@ -1,7 +1,5 @@
 package io.trimfan.root.fetch;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.EntityKey;
@@ -13,14 +11,19 @@ import io.trimfan.store.backend.FetchPart;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
- * Makes a value readable that a row holds for a feature which its layout omits. A store has only the layouts that writers sent
- * it, so an update of one of several omitted features cannot give the row the exact one. Thread-safe.
+ * Makes the values readable that a row in an {@linkplain FeatureGroup#omitFeatures omitting layout} holds for features which are
+ * no longer retired. A store has one such layout for all retired features, whichever of them a row lacks. Thread-safe.
  */
 public final class OmissionResolver implements RowSource {
-    private static final int MAX_CACHED_LAYOUT_COUNT = 1_024;
+    /** Bounds the layouts for rows that lack features which are not retired. Further rows keep their stored layout. */
+    private static final int MAX_INCOMPLETE_LAYOUT_COUNT = 64;
 
     private record Form(GroupLayout layout, BitSet omittedIndexes) {}
 
@@ -28,15 +31,21 @@ public final class OmissionResolver implements RowSource {
     private final Supplier<Catalog> catalog;
 
     /** By stored layout. A group's definition never changes. */
-    private final Cache<GroupLayout, Form> storedForms =
-            CacheBuilder.newBuilder().maximumSize(MAX_CACHED_LAYOUT_COUNT).build();
+    private final Map<GroupLayout, Form> storedForms = new ConcurrentHashMap<>();
 
-    private final Cache<Form, GroupLayout> exactLayouts =
-            CacheBuilder.newBuilder().maximumSize(MAX_CACHED_LAYOUT_COUNT).build();
+    private final Map<Form, GroupLayout> resolvedLayouts = new ConcurrentHashMap<>();
+
+    /** The retired features of which a fetched row has a value that is not readable. */
+    private final Set<String> hiddenNames = ConcurrentHashMap.newKeySet();
 
     public OmissionResolver(RowSource source, Supplier<Catalog> catalog) {
         this.source = source;
         this.catalog = catalog;
+    }
+
+    /** Returns true once after a retirement is undone that has hidden values. The caller must then fetch all rows again. */
+    public boolean pollInvalidation() {
+        return !hiddenNames.isEmpty() && hiddenNames.retainAll(catalog.get().getRetiredNames());
     }
 
     @Override
@@ -65,35 +74,57 @@ public final class OmissionResolver implements RowSource {
                     .allMatch(layout -> findForm(layout).omittedIndexes().isEmpty())) {
                 fullRow = row;
             } else {
-                Row exactRow = Row.of(
-                        row.getRevision(),
-                        row.copyGroups().stream().map(this::resolveGroup).toList());
-                resolved.set(index, new RowRead(exactRow, read.ageNanos(), read.superseded(), read.ttlMillis(), null));
+                resolved.set(
+                        index,
+                        new RowRead(resolveRow(row), read.ageNanos(), read.superseded(), read.ttlMillis(), null));
             }
         }
         return resolved;
     }
 
-    private PackedGroup resolveGroup(PackedGroup group) {
-        Form stored = findForm(group.layout());
-        BitSet absentIndexes = new BitSet();
-        stored.omittedIndexes().stream()
-                .filter(index -> !group.layout().isPresent(index, group.bytes(), 0))
-                .forEach(absentIndexes::set);
-        if (absentIndexes.equals(stored.omittedIndexes())) {
-            return group;
+    private Row resolveRow(Row row) {
+        List<GroupLayout> layouts = IntStream.range(0, row.getLayouts().size())
+                .mapToObj(index -> selectLayout(row, index))
+                .toList();
+        if (layouts.equals(row.getLayouts())) {
+            return row;
         }
-        GroupLayout exact = exactLayouts
-                .asMap()
-                .computeIfAbsent(
-                        new Form(stored.layout(), absentIndexes),
-                        form -> form.layout().omitFeatures(form.omittedIndexes()));
-        return PackedGroup.of(exact, group.toValues());
+        List<PackedGroup> groups = new ArrayList<>();
+        for (PackedGroup group : row.copyGroups()) {
+            GroupLayout layout = layouts.get(groups.size());
+            groups.add(layout.equals(group.layout()) ? group : PackedGroup.of(layout, group.toValues()));
+        }
+        return Row.of(row.getRevision(), groups);
+    }
+
+    private GroupLayout selectLayout(Row row, int groupIndex) {
+        GroupLayout layout = row.getLayout(groupIndex);
+        Form stored = findForm(layout);
+        Set<String> retiredNames = catalog.get().getRetiredNames();
+        BitSet indexes = (BitSet) stored.omittedIndexes().clone();
+        boolean complete = true;
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            String name = layout.getFeatures().get(index).name();
+            boolean hasValue = layout.isPresent(index, row.getBytes(), row.getGroupOffset(groupIndex));
+            if (!retiredNames.contains(name)) {
+                indexes.set(index, !hasValue);
+                complete &= hasValue;
+            } else if (hasValue) {
+                hiddenNames.add(name);
+            }
+        }
+        Form form = new Form(stored.layout(), indexes);
+        if (indexes.equals(stored.omittedIndexes())) {
+            return layout;
+        }
+        return complete || resolvedLayouts.size() < MAX_INCOMPLETE_LAYOUT_COUNT
+                ? resolvedLayouts.computeIfAbsent(form, _ -> stored.layout().omitFeatures(indexes))
+                : resolvedLayouts.getOrDefault(form, layout);
     }
 
     /** Returns the catalog's layout, and what {@code layout} omits of it. A group that the catalog lacks stays as it is. */
     private Form findForm(GroupLayout layout) {
-        Form form = storedForms.getIfPresent(layout);
+        Form form = storedForms.get(layout);
         if (form != null) {
             return form;
         }

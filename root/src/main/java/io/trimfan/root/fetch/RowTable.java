@@ -86,8 +86,7 @@ final class RowTable {
 
     synchronized void putEntry(long id, int shard, CacheEntry entry, long nowNanos) {
         if (storage.shapes.getCount() == RowIndex.MAX_SHAPE_INDEX || storage.ring.getSequence() == Integer.MAX_VALUE) {
-            index.clear();
-            storage = new Storage(ringCapacityBytes);
+            clear();
         }
         if (entry.row() == null) {
             index.putDescriptor(
@@ -119,6 +118,11 @@ final class RowTable {
                 0,
                 Math.min(row.getByteSize(), RowIndex.MAX_ROW_SIZE));
         index.putDescriptor(id, storeValues(id, row, descriptor, nowNanos), nowNanos);
+    }
+
+    synchronized void clear() {
+        index.clear();
+        storage = new Storage(ringCapacityBytes);
     }
 
     synchronized void removeEntry(long id) {

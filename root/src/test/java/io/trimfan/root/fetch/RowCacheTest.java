@@ -323,6 +323,17 @@ class RowCacheTest {
         assertThat(second.collectRows().failedIndexes().get(0)).isTrue();
     }
 
+    @Test
+    void invalidatingAllRowsAlsoDiscardsTheFetchesInProgress() {
+        lookUpRows(0, 1);
+        completeFetches(7);
+        lookUpRows(0, 2);
+        cache.invalidateAllRows();
+        completeFetches(7);
+
+        assertThat(lookUpRows(0, 1, 2).getMissCount()).isEqualTo(2);
+    }
+
     @CanIgnoreReturnValue
     private RowLookup lookUpRows(long nowNanos, long... ids) {
         return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, ValueDemand.ALWAYS, nowNanos);
