@@ -24,3 +24,8 @@ a call that the root has failed: if the client stops waiting first, the root may
 - A feature named `event_time_ms` anywhere in the catalog made every JSON row with that key fail. It now counts only in the call's own groups.
   Test: `FeatureWriteApiTest.rowsKeepTheirEventTimesAfterAnotherGroupGetsAFeatureOfThatName`. An update without `groups` in that feature's scope
   has both readings, and still sets the feature, as documented.
+
+**A paused root.** The same loss occurred if the root was paused, its client gave up and closed the connection, and the root then ran the request that had
+waited in its socket. A root now submits a change in a separate task, and only if the connection is open and the call is not cancelled
+(`AbandonedChangeTest`, written after the fix). A root that is paused between that check and its commit can still apply the change late. Only event times
+order such a call.

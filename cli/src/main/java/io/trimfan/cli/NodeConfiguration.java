@@ -1,6 +1,7 @@
 package io.trimfan.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Primitives;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.YamlFiles;
 import java.nio.file.Path;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -61,7 +63,11 @@ final class NodeConfiguration implements IDefaultValueProvider {
                 .filter(key -> !key.equals("help") && !key.equals("config"))
                 .toList();
         Map<String, String> values = new HashMap<>();
-        YamlFiles.readAsText(file).forEachEntry((key, value) -> {
+        Set<String> numericKeys = command.options().stream()
+                .filter(option -> Number.class.isAssignableFrom(Primitives.wrap(option.type())))
+                .map(NodeConfiguration::toKey)
+                .collect(Collectors.toSet());
+        YamlFiles.readAsText(file, numericKeys).forEachEntry((key, value) -> {
             if (!knownKeys.contains(key)) {
                 throw TrimfanException.invalidArgument(
                         "%s has unknown key '%s', expected one of %s", file, key, knownKeys);

@@ -96,6 +96,16 @@ class MainTest {
                 .hasStackTraceContaining("more than one YAML document");
     }
 
+    @Test
+    void configurationFileMayWriteANumberInAnyYamlFormButHasNoAlias() throws IOException {
+        CommandSpec leaf = parseNodeCommand("leaf", "{port: 1_024, id: True, partition: p0, registry: 'a:1'}");
+        assertThat(leaf.findOption("--port").<Integer>getValue()).isEqualTo(1024);
+        assertThat(leaf.findOption("--id").<String>getValue()).isEqualTo("True");
+
+        assertThatThrownBy(() -> parseNodeCommand("leaf", "{port: 1, partition: &name p0, id: *name, registry: 'a:1'}"))
+                .hasStackTraceContaining("alias *name");
+    }
+
     private CommandSpec parseNodeCommand(String role, String configuration, String... flags) throws IOException {
         String[] command = {role, "--config=" + Files.writeString(directory.resolve("node.yaml"), configuration)};
         String[] arguments = ObjectArrays.concat(command, flags, String.class);

@@ -1,6 +1,5 @@
 package io.trimfan.launcher;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -11,6 +10,7 @@ import com.fasterxml.jackson.databind.util.TokenBuffer;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
+import com.google.common.base.Strings;
 import io.trimfan.core.Json;
 import io.trimfan.core.JsonErrors;
 import io.trimfan.core.TrimfanException;
@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Reads and writes YAML files with the conventions of {@link Json}. */
 public final class YamlFiles {
@@ -35,19 +37,24 @@ public final class YamlFiles {
     private YamlFiles() {}
 
     public static <T> T read(Path file, Class<T> type) {
-        return read(file, type, /* keepsText= */ false);
+        return read(file, type, _ -> false);
     }
 
-    /** Like {@link #read}, but a number is its text in the file, such as {@code 1.10} or {@code 010}. */
-    public static ObjectNode readAsText(Path file) {
-        return read(file, ObjectNode.class, /* keepsText= */ true);
+    /** Like {@link #read}, but a value is its text in the file, such as {@code 1.10} or {@code 010}, except for {@code numericKeys}. */
+    public static ObjectNode readAsText(Path file, Set<String> numericKeys) {
+        return read(file, ObjectNode.class, key -> !numericKeys.contains(key));
     }
 
-    private static <T> T read(Path file, Class<T> type, boolean keepsText) {
-        try (JsonParser parser = MAPPER.createParser(Files.readAllBytes(file));
+    private static <T> T read(Path file, Class<T> type, Predicate<String> keepsText) {
+        try (YAMLParser parser = MAPPER.getFactory().createParser(Files.readAllBytes(file));
                 TokenBuffer tokens = new TokenBuffer(MAPPER, false)) {
             while (parser.nextToken() != null) {
-                if (keepsText && parser.currentToken().isNumeric()) {
+                if (parser.isCurrentAlias()) {
+                    throw TrimfanException.invalidArgument(
+                            "%s has the alias *%s, expected its value", file, parser.getText());
+                }
+                if ((parser.currentToken().isNumeric() || parser.currentToken().isBoolean())
+                        && keepsText.test(Strings.nullToEmpty(parser.currentName()))) {
                     tokens.writeString(parser.getText());
                 } else {
                     tokens.copyCurrentEvent(parser);

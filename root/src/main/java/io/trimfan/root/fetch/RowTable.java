@@ -179,7 +179,9 @@ final class RowTable {
         if (row.getRevision() != transition.previousRevision()) {
             return row.getRevision() == transition.revision();
         }
+        // A transition does not say whether a write has postponed or removed an expiry.
         if (!Collections.disjoint(requiredGroups, transition.changedGroups())
+                || descriptor.ttlEndNanos() != CacheEntry.NO_TTL
                 || storage.shapes.getCount() >= MAX_ADVANCING_SHAPE_COUNT) {
             return false;
         }

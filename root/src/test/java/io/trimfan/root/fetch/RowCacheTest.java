@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -332,6 +334,22 @@ class RowCacheTest {
         completeFetches(7);
 
         assertThat(lookUpRows(0, 1, 2).getMissCount()).isEqualTo(2);
+    }
+
+    @Test
+    void rowWhoseTtlWasRemovedIsServedAfterThatTimeWhenItsFetchFails() {
+        readFactory = row -> new RowRead(row, 0, false, SECONDS.toMillis(10), null);
+        lookUpRows(0, 1);
+        completeFetches(7);
+        // The write has the same values, so it changes no group.
+        readFactory = RowRead::ofCurrent;
+        cache.onTransitions(
+                Scope.CANDIDATE, List.of(new RowTransition(new EntityKey(Scope.CANDIDATE, 1), 7, 8, Set.of())));
+        lookUpRows(SECONDS.toNanos(2), 1);
+        completeFetches(8);
+
+        assertThat(lookUpRows(SECONDS.toNanos(15), 1).collectRows().getRevision(0))
+                .isEqualTo(8);
     }
 
     @CanIgnoreReturnValue
