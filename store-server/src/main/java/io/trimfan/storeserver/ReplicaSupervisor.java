@@ -11,6 +11,7 @@ import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.raft.AppliedIndexFile;
+import io.trimfan.storeserver.raft.DivergedReplicaException;
 import io.trimfan.storeserver.raft.PeerMonitor;
 import io.trimfan.storeserver.raft.PeerState;
 import io.trimfan.storeserver.raft.RaftReplica;
@@ -65,6 +66,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     /** Whether the last failure was a log that is too short, of which an override keeps the intact part. */
     private boolean lacksAppliedEntries;
 
+    private boolean hasDiverged;
     private @Nullable String loggedFailure;
     private long lastTransitionNanos;
 
@@ -133,11 +135,15 @@ final class ReplicaSupervisor implements AutoCloseable {
             AppliedIndexFile.resetIndex(directory.getRaftDirectory());
             failureCount = 0;
         }
-        if (failureCount >= FAILURES_BEFORE_DISCARD
+        if ((hasDiverged || failureCount >= FAILURES_BEFORE_DISCARD)
                 && (overridden || monitor.hasConfirmedLeaderSince(lastTransitionNanos))) {
             LOG.warn("Deleting this replica to copy it from the leader, because {}", failure);
             directory.discardReplica();
             failureCount = 0;
+            hasDiverged = false;
+        }
+        if (hasDiverged) {
+            return;
         }
         failure = null;
         lastTransitionNanos = System.nanoTime();
@@ -164,6 +170,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         boolean wasStable = failed != null && System.nanoTime() - lastTransitionNanos > STABLE_TIME.toNanos();
         int earlierCount = wasStable ? 0 : failureCount;
         failureCount = !isDiskFull() && ReplicaFailures.indicatesDamage(cause, failed != null) ? earlierCount + 1 : 0;
+        hasDiverged |= cause.getCause() instanceof DivergedReplicaException;
         lacksAppliedEntries = cause instanceof TrimfanException known && known.getCode() == Code.DATA_LOSS;
         replica = null;
         failure = description;

@@ -127,6 +127,33 @@ final class DiskFaultTest {
     }
 
     @Test
+    void aListenerDropsItsRowsAfterAllVotersReturnWithOldDisks() throws IOException {
+        store.startAll();
+        writeRows(store.getReplica(1), ROW_COUNT, 1);
+        store.stopNodes(1, 2, 3);
+        for (int nodeId : List.of(1, 2, 3)) {
+            store.saveDisk(nodeId);
+        }
+        store.startAll();
+        store.startNodes(4);
+        for (int entryCount = 0; entryCount < 100; entryCount++) {
+            writeRows(store.getReplica(1), ROW_COUNT, 2);
+        }
+        assertThat(readRevisions(store.getReplica(4), ROW_COUNT)).containsExactly(2L);
+        store.stopNodes(1, 2, 3);
+        for (int nodeId : List.of(1, 2, 3)) {
+            store.restoreDisk(nodeId);
+        }
+
+        store.startAll();
+
+        await().atMost(TestStore.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(readRevisions(store.getReplica(4), ROW_COUNT))
+                        .containsExactly(1L));
+    }
+
+    @Test
     void twoEmptyDisksWaitForAnOverride() throws IOException {
         store.takeSnapshotsOften();
         store.startAll();

@@ -19,7 +19,12 @@ final class ThreadFailureTest {
 
         public static void main(String[] arguments) throws IOException, InterruptedException {
             Thread.setDefaultUncaughtExceptionHandler(new FatalErrorHandler());
-            new TestStore(Path.of(arguments[0]), 1).startAll();
+            // Awaitility would put the handler back after its wait, and so hide that Ratis replaces it.
+            TestStore store = new TestStore(Path.of(arguments[0]), 1);
+            store.startNodes(1);
+            while (!store.getStatus(1).writable()) {
+                Thread.sleep(20);
+            }
             Thread.ofPlatform()
                     .start(() -> {
                         throw new IllegalStateException("not fatal");

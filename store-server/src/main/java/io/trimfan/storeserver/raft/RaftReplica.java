@@ -175,11 +175,25 @@ public final class RaftReplica implements AutoCloseable {
     public void onRoundProgress(PollRound round, Map<Integer, NodeStatus> statuses) {
         Long since = overrideNanos;
         guard.recordRound(round, since != null && round.startNanos() - since > OVERRIDE_DELAY.toNanos());
+        PollRound.Leader leader = round.findConfirmedLeader();
+        NodeStatus ownStatus = statuses.get(self.id());
+        // This node's state was read first, so the leader has every entry that it had applied, unless the voters lost
+        // some.
+        if (leader != null
+                && ownStatus != null
+                && ownStatus.appliedIndex() > leader.state().lastEntry().index()) {
+            failure.compareAndSet(
+                    null,
+                    new DivergedReplicaException(
+                            ownStatus.appliedIndex(), leader.state().lastEntry().index()));
+        }
+        if (failure.get() instanceof DivergedReplicaException) {
+            return;
+        }
         Long acknowledgedIndex = round.findAcknowledgedIndex();
         if (acknowledgedIndex != null) {
             acknowledgementProofs.recordCommitIndex(acknowledgedIndex, round.startNanos());
         }
-        PollRound.Leader leader = round.findConfirmedLeader();
         if (leader == null) {
             return;
         }
