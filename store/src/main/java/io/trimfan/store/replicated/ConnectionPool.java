@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +40,19 @@ final class ConnectionPool {
         String failure = "";
     }
 
-    private final NodeConnector connector;
+    private final Scheduler scheduler;
+    private final Function<HostAndPort, CompletableFuture<NodeConnection>> connector;
     private final List<HostAndPort> seeds;
     private final UUID storeId;
     private final Map<HostAndPort, Endpoint> endpoints = new HashMap<>();
     private volatile long lastHandshakeNanos = System.nanoTime();
 
-    ConnectionPool(NodeConnector connector, List<HostAndPort> seeds, UUID storeId) {
+    ConnectionPool(
+            Scheduler scheduler,
+            Function<HostAndPort, CompletableFuture<NodeConnection>> connector,
+            List<HostAndPort> seeds,
+            UUID storeId) {
+        this.scheduler = scheduler;
         this.connector = connector;
         this.seeds = seeds;
         this.storeId = storeId;
@@ -99,7 +108,7 @@ final class ConnectionPool {
 
     /** Is called once, and then repeats until the event loop stops. */
     void refreshConnections() {
-        connector.getScheduler().schedule(REFRESH_INTERVAL_NANOS, this::refreshConnections);
+        scheduler.schedule(REFRESH_INTERVAL_NANOS, this::refreshConnections);
         Set<HostAndPort> addresses = new HashSet<>();
         for (Endpoint endpoint : endpoints.values()) {
             NodeConnection connection = endpoint.connection;
@@ -135,7 +144,7 @@ final class ConnectionPool {
         }
         endpoint.connecting = true;
         var _ = connector
-                .connect(address)
+                .apply(address)
                 .whenCompleteAsync(
                         (connection, failure) -> {
                             endpoint.connecting = false;
@@ -146,7 +155,7 @@ final class ConnectionPool {
                                 lastHandshakeNanos = System.nanoTime();
                             }
                         },
-                        connector.getScheduler());
+                        scheduler);
     }
 
     private static void recordFailure(Endpoint endpoint, TrimfanException failure) {

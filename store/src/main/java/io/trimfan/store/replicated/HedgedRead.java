@@ -84,12 +84,10 @@ final class HedgedRead<R extends Reply> {
                     new TrimfanException(Code.UNAVAILABLE, "no replica of feature store shard %d is reachable", shard));
         } else if (replica == null) {
             setTimer(staleReply == null ? RETRY_DELAY_NANOS : HedgePolicy.MIN_DELAY_NANOS, this::retryFailedReplicas);
-        } else if (waiting
-                && (waitedNanos < delayNanos
-                        || (waitedNanos < TARGET_NANOS && !mayBeBlocked() && !policy.tryAcquireHedge()))) {
-            setTimer(
-                    waitedNanos < delayNanos ? delayNanos - waitedNanos : HedgePolicy.MIN_DELAY_NANOS,
-                    this::advanceRead);
+        } else if (waiting && waitedNanos < delayNanos) {
+            setTimer(delayNanos - waitedNanos, this::advanceRead);
+        } else if (!canFailOver(replica, waiting, nowNanos) && !policy.tryAcquireHedge()) {
+            setTimer(waitedNanos < TARGET_NANOS ? HedgePolicy.MIN_DELAY_NANOS : RETRY_DELAY_NANOS, this::advanceRead);
         } else {
             triedReplicas.add(replica);
             pendingReplicas.add(replica);
@@ -98,6 +96,17 @@ final class HedgedRead<R extends Reply> {
             var _ = replica.sendRequest(request)
                     .whenComplete((reply, failure) -> acceptOutcome(replica, reply, failure));
         }
+    }
+
+    /**
+     * Whether the read may go to {@code replica} without spending a hedge. A replica with a backlog gets no such duplicate: in a
+     * saturated shard every read is late, so each would go to every replica.
+     */
+    private boolean canFailOver(NodeConnection replica, boolean waiting, long nowNanos) {
+        boolean overdue = !waiting || nowNanos - lastSentNanos >= TARGET_NANOS;
+        return pendingReplicas.isEmpty()
+                || mayBeBlocked()
+                || (overdue && replica.getBacklogNanos(nowNanos) < TARGET_NANOS / 2);
     }
 
     /**

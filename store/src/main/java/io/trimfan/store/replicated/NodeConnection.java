@@ -21,9 +21,10 @@ import io.trimfan.store.wire.Request;
 import io.trimfan.store.wire.StoreCodec;
 import io.trimfan.store.wire.StoreMessage.Envelope;
 import io.trimfan.transport.ProtocolException;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a store node. Only its event loop may use it, and its futures complete there. */
@@ -36,8 +37,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
 
     private final HostAndPort address;
     private final Channel channel;
-    private final FailureDetector detector = new FailureDetector(System.nanoTime());
-    private final Map<Long, PendingCall> pendingCalls = new HashMap<>();
+    private final LongSupplier clock;
+    private final FailureDetector detector;
+    private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
     private long nextRequestId;
     private @Nullable NodeStatus status;
     private @Nullable Long shardMillis;
@@ -46,9 +48,11 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     private long appliedIndex;
     private @Nullable TrimfanException closeCause;
 
-    NodeConnection(HostAndPort address, Channel channel) {
+    NodeConnection(HostAndPort address, Channel channel, LongSupplier clock) {
         this.address = address;
         this.channel = channel;
+        this.clock = clock;
+        detector = new FailureDetector(clock.getAsLong());
     }
 
     /** Completes once the node has accepted {@code hello}. From then on, heartbeats keep {@link #getStatus} current. */
@@ -70,7 +74,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         }
         // A linearizable fetch waits for the next proof, however fast the replica is.
         boolean timed = request instanceof Request.Fetch fetch && !fetch.linearizable();
-        PendingCall call = new PendingCall(new CompletableFuture<>(), System.nanoTime(), timed);
+        PendingCall call = new PendingCall(new CompletableFuture<>(), clock.getAsLong(), timed);
         ByteBuf frame = StoreCodec.encode(nextRequestId, request);
         pendingCalls.put(nextRequestId++, call);
         detector.recordRequest(call.sentNanos());
@@ -88,9 +92,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         }
         pendingCalls.remove(envelope.requestId());
         if (call.timed() && reply instanceof Reply.Rows) {
-            detector.recordAnswer(call.sentNanos(), System.nanoTime());
+            detector.recordAnswer(call.sentNanos(), clock.getAsLong());
         } else {
-            detector.recordUntimedAnswer(System.nanoTime());
+            detector.recordUntimedAnswer(clock.getAsLong());
         }
         switch (reply) {
             case Reply.Failure failure -> {
@@ -100,7 +104,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
             }
             case Reply.Status(NodeStatus newStatus, Long timeMillis) -> {
                 shardMillis = timeMillis;
-                statusNanos = System.nanoTime();
+                statusNanos = clock.getAsLong();
                 status = newStatus;
                 appliedIndex = newStatus.appliedIndex();
                 Long ageMillis = newStatus.proofAgeMs();
@@ -118,7 +122,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     }
 
     private void sendHeartbeat() {
-        long silenceNanos = detector.getSilenceNanos(System.nanoTime());
+        long silenceNanos = detector.getSilenceNanos(clock.getAsLong());
         if (silenceNanos >= MAX_SILENCE_NANOS || pendingCalls.size() >= MAX_PENDING_CALL_COUNT) {
             close("no answer for %d ms, with %d requests pending"
                     .formatted(NANOSECONDS.toMillis(silenceNanos), pendingCalls.size()));
@@ -139,11 +143,21 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     long computeDeadlineMillis(long delayNanos) {
         return shardMillis == null
                 ? ChangeBatch.NO_DEADLINE
-                : shardMillis + NANOSECONDS.toMillis(System.nanoTime() - statusNanos + delayNanos);
+                : shardMillis + NANOSECONDS.toMillis(clock.getAsLong() - statusNanos + delayNanos);
     }
 
     int getPendingCount() {
         return pendingCalls.size();
+    }
+
+    /** Returns the age of the oldest unanswered fetch that is not linearizable, or 0 if there is none. */
+    long getBacklogNanos(long nowNanos) {
+        for (PendingCall call : pendingCalls.values()) {
+            if (call.timed()) {
+                return nowNanos - call.sentNanos();
+            }
+        }
+        return 0;
     }
 
     FailureDetector getDetector() {

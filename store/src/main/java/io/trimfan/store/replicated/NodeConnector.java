@@ -97,7 +97,7 @@ final class NodeConnector implements AutoCloseable {
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), address.getHost(), address.getPort()));
         }
-        NodeConnection connection = new NodeConnection(address, channel);
+        NodeConnection connection = new NodeConnection(address, channel, scheduler::getNanoTime);
         StoreFrameDecoder.install(channel, () -> Frame.MAX_BODY_LENGTH, connection);
         var _ = scheduler.eventLoop().register(channel).syncUninterruptibly();
         Throwable failure = channel.connect(peer).awaitUninterruptibly().cause();

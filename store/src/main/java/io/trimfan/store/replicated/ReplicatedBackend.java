@@ -38,7 +38,8 @@ public final class ReplicatedBackend implements StoreBackend {
     private ReplicatedBackend(ReplicatedUri uri, NodeConnector connector) {
         this.connector = connector;
         NodeStatus status = StoreStatusClient.discoverStore(uri, connector);
-        pool = new ConnectionPool(connector, uri.addresses(), requireNonNull(status.storeId()));
+        pool = new ConnectionPool(
+                connector.getScheduler(), connector::connect, uri.addresses(), requireNonNull(status.storeId()));
         shards = IntStream.range(0, status.shardCount())
                 .mapToObj(shard -> new ShardClient(shard, connector, pool))
                 .toList();

@@ -1,0 +1,152 @@
+package io.trimfan.store.replicated;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.trimfan.core.hedge.HedgePolicy;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.wire.Reply;
+import io.trimfan.store.wire.Request;
+import io.trimfan.store.wire.StoreFrameDecoder;
+import io.trimfan.store.wire.StoreMessage.Envelope;
+import io.trimfan.transport.ManualScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads of one shard, on a simulated clock. */
+class HedgedReadTest {
+    private static final UUID STORE_ID = new UUID(1, 1);
+    private static final int REPLICA_COUNT = 8;
+    private static final int READ_COUNT = 1000;
+    private static final int READ_INTERVAL_MILLIS = 10;
+
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final List<FakeNode> nodes =
+            IntStream.range(0, REPLICA_COUNT).mapToObj(FakeNode::new).toList();
+    private final ConnectionPool pool = new ConnectionPool(
+            scheduler,
+            address -> nodes.get(address.getPort()).openConnection(),
+            nodes.stream().map(node -> node.connection.getAddress()).toList(),
+            STORE_ID);
+    private final HedgePolicy policy = new HedgePolicy();
+    private int sentFetchCount;
+
+    /** Answers its fetches in order, at a limited rate. */
+    private final class FakeNode extends SimpleChannelInboundHandler<Envelope> {
+        private final int nodeId;
+        private final NodeConnection connection;
+        private final EmbeddedChannel nodeChannel = new EmbeddedChannel();
+        private final EmbeddedChannel clientChannel = new EmbeddedChannel() {
+            @Override
+            protected void handleOutboundMessage(Object frame) {
+                nodeChannel.writeInbound(frame);
+            }
+        };
+        private long fetchNanos = MILLISECONDS.toNanos(1);
+        private long idleNanos;
+
+        FakeNode(int nodeId) {
+            this.nodeId = nodeId;
+            connection =
+                    new NodeConnection(HostAndPort.fromParts("node", nodeId), clientChannel, scheduler::getNanoTime);
+            clientChannel.pipeline().addLast(connection);
+        }
+
+        CompletableFuture<NodeConnection> openConnection() {
+            StoreFrameDecoder.install(nodeChannel, () -> 1024, this);
+            return connection.sendRequest(new Request.ReadStatus()).thenApply(_ -> connection);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Envelope envelope) {
+            Reply reply;
+            idleNanos = Math.max(idleNanos, scheduler.getNanoTime());
+            if (envelope.message() instanceof Request.Fetch) {
+                sentFetchCount++;
+                idleNanos += fetchNanos;
+                reply = new Reply.Rows(1, 0, new byte[0][], new long[0]);
+            } else {
+                reply = new Reply.Status(
+                        new NodeStatus(
+                                STORE_ID,
+                                nodeId,
+                                0,
+                                1,
+                                NodeStatus.RaftRole.FOLLOWER,
+                                true,
+                                true,
+                                true,
+                                1,
+                                1,
+                                1,
+                                0L,
+                                "",
+                                List.of()),
+                        null);
+            }
+            scheduler.schedule(
+                    idleNanos - scheduler.getNanoTime(),
+                    () -> clientChannel.writeInbound(new Envelope(envelope.requestId(), reply)));
+        }
+    }
+
+    @BeforeEach
+    void connectNodes() {
+        pool.refreshConnections();
+        scheduler.advanceToMillis(0);
+    }
+
+    @AfterEach
+    void closeChannels() {
+        for (FakeNode node : nodes) {
+            node.clientChannel.finishAndReleaseAll();
+            node.nodeChannel.finishAndReleaseAll();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1.2, 2})
+    void saturatedReplicasGetFewDuplicates(double loadFactor) {
+        long fetchNanos = (long) (loadFactor * REPLICA_COUNT * MILLISECONDS.toNanos(READ_INTERVAL_MILLIS));
+        nodes.forEach(node -> node.fetchNanos = fetchNanos);
+
+        assertThat(countAnsweredReads()).isPositive();
+
+        assertThat(sentFetchCount).isLessThan(READ_COUNT * 5 / 4);
+    }
+
+    @Test
+    void readsFailOverToTheOnlyResponsiveReplica() {
+        nodes.stream().skip(1).forEach(node -> node.idleNanos = SECONDS.toNanos(60));
+        while (policy.tryAcquireHedge()) {
+            // Failover must not depend on the hedge budget.
+        }
+
+        assertThat(countAnsweredReads()).isEqualTo(READ_COUNT);
+    }
+
+    private long countAnsweredReads() {
+        List<CompletableFuture<Reply.Rows>> reads = new ArrayList<>();
+        for (long readCount = 1; readCount <= READ_COUNT; readCount++) {
+            reads.add(new HedgedRead<>(pool, 0, policy, scheduler, new Request.Fetch(0, false, List.of())).start());
+            scheduler.advanceToMillis(readCount * READ_INTERVAL_MILLIS);
+        }
+        return reads.stream()
+                .filter(read -> read.state() == Future.State.SUCCESS)
+                .count();
+    }
+}
