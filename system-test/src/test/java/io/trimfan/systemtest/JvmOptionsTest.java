@@ -1,5 +1,6 @@
 package io.trimfan.systemtest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -47,6 +48,49 @@ class JvmOptionsTest {
                         methodNames.stream().noneMatch(compileWildcards(pattern).asMatchPredicate()))
                 .as("CompileCommand patterns in %s that match no method", OPTIONS_DIRECTORY)
                 .isEmpty();
+    }
+
+    /** Takes a branch for the first time after its method has been compiled, as a root's first real requests do. */
+    static final class LateBranchProgram {
+        static long sum;
+
+        public static void main(String[] arguments) {
+            for (int value = 100_000; value >= -1; value--) {
+                addValue(value);
+            }
+        }
+
+        private static void addValue(int value) {
+            if (value < 0) {
+                sum = 0;
+            }
+            sum += value;
+        }
+    }
+
+    @Test
+    void rootKeepsCompiledCodeAtABranchThatItsWarmUpDidNotTake() throws Exception {
+        assertThat(logDeoptimizations("-XX:+UseG1GC")).contains("addValue");
+        assertThat(logDeoptimizations("@" + OPTIONS_DIRECTORY.resolve("root.options")))
+                .doesNotContain("addValue");
+    }
+
+    private static String logDeoptimizations(String option) throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        option,
+                        "-Xmx64m",
+                        "-Xbatch",
+                        "-XX:-TieredCompilation",
+                        "-Xlog:deoptimization=debug",
+                        "-cp",
+                        "target/test-classes",
+                        LateBranchProgram.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        String log = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(log).isZero();
+        return log;
     }
 
     private static List<String> readMethodPatterns() throws IOException {
