@@ -219,7 +219,8 @@ public final class LeafSession implements LinkListener {
         long delayNanos = queueDelay.recordFrame(request.sentNanos(), startNanos);
         BusyPeriod busyPeriod = roots.getBusyPeriod();
         lastQueueNanos = Math.min(delayNanos, busyPeriod.startFrame(startNanos));
-        getProgressReporter().startFrame(request.timeoutMicros(), startNanos);
+        getProgressReporter()
+                .startFrame(request.timeoutMicros(), state.isShadowVersion(request.versionId()), startNanos);
         boolean expired = delayNanos > MICROSECONDS.toNanos(request.timeoutMicros());
         Message answer =
                 expired ? rejectRequest(request, RejectionReason.EXPIRED) : answerRequest(request, state, startNanos);

@@ -1,6 +1,7 @@
 package io.trimfan.leaf;
 
 import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.transport.Message.DesiredState;
 import java.util.List;
@@ -26,6 +27,13 @@ public record ServingState(
     LoadedModel findUserCanary() {
         Deployment deployment = desiredState.deployment();
         return deployment != null && deployment.findUserCanaryVersion() != null ? standbyModel : null;
+    }
+
+    /** Whether a frame with {@code versionId} names the standby version, and that is a shadow. */
+    boolean isShadowVersion(int versionId) {
+        Deployment deployment = desiredState.deployment();
+        Canary canary = deployment == null ? null : deployment.canary();
+        return versionId < 0 && canary != null && canary.mode() == Canary.Mode.SHADOW;
     }
 
     /** Returns the version that scores a payload trimmed to {@code signatureId}: the named one, or else the latest. */

@@ -244,27 +244,7 @@ class LeafSessionTest {
     @ParameterizedTest
     @ValueSource(ints = {Message.PROGRESS_PROTOCOL_VERSION - 1, Message.PROGRESS_PROTOCOL_VERSION})
     void longFrameReportsProgressOnOtherConnectionsOfItsThread(int protocolVersion) {
-        // Every reading of this clock takes a whole interval.
-        Scheduler slowScheduler = new Scheduler() {
-            private long nowNanos;
-
-            @Override
-            public long getNanoTime() {
-                nowNanos += ProgressReporter.MAX_INTERVAL_NANOS;
-                return nowNanos;
-            }
-
-            @Override
-            public void execute(Runnable action) {
-                scheduler.execute(action);
-            }
-
-            @Override
-            public ScheduledTask schedule(long delayNanos, Runnable action) {
-                return scheduler.schedule(delayNanos, action);
-            }
-        };
-        var _ = roots.getProgressReporter(slowScheduler);
+        useSlowProgressClock();
         FakeLink otherLink = new FakeLink(scheduler);
         LeafSession other =
                 new LeafSession(models, rows, roots, CatalogSource.NONE, CREDENTIALS, new LeafMetrics(meters));
@@ -291,6 +271,41 @@ class LeafSessionTest {
         scheduler.advanceToMillis(120);
         session.onPartialFrame();
         assertThat(link.getMessages()).endsWith(new Message.Progress());
+    }
+
+    @Test
+    void longShadowFrameReportsNoProgress() {
+        useSlowProgressClock();
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
+        applyDeployment(STABLE.startCanary(Canary.selectUsers("v2", 100, Canary.Mode.SHADOW), CHANGE));
+
+        assertScore(sendRequest(LIKES, link.getLatest(Standby.class).version().versionId(), 5), "v2", 10);
+
+        assertThat(link.getMessages()).doesNotContain(new Message.Progress());
+    }
+
+    private void useSlowProgressClock() {
+        // Every reading of this clock takes a whole interval.
+        Scheduler slowScheduler = new Scheduler() {
+            private long nowNanos;
+
+            @Override
+            public long getNanoTime() {
+                nowNanos += ProgressReporter.MAX_INTERVAL_NANOS;
+                return nowNanos;
+            }
+
+            @Override
+            public void execute(Runnable action) {
+                scheduler.execute(action);
+            }
+
+            @Override
+            public ScheduledTask schedule(long delayNanos, Runnable action) {
+                return scheduler.schedule(delayNanos, action);
+            }
+        };
+        var _ = roots.getProgressReporter(slowScheduler);
     }
 
     private void completeHandshake(int protocolVersion) {

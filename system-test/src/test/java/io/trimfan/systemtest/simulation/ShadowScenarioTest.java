@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shadow canaries, and what roots record of a canary. Every response is also checked against the reference. */
 @ExtendWith(QuietLogs.class)
@@ -60,6 +61,18 @@ class ShadowScenarioTest {
         assertThat(analysis.canary().skippedCallCount()).isPositive();
         assertThat(analysis.verdict()).isEqualTo(Verdict.FAIL);
         assertThat(analysis.reasons()).anyMatch(reason -> reason.startsWith("scoring_time_p50_ms"));
+    }
+
+    @Test
+    @ExpectedToFail("Record 22: a leaf cannot interrupt a shadow frame")
+    void shadowThatExceedsTheDeadlineCostsNoResponses() {
+        String version = startShadow();
+        cluster.leaves
+                .values()
+                .forEach(leaf ->
+                        leaf.process().scoringNanos = scoredVersion -> scoredVersion.equals(version) ? 300_000_000 : 0);
+
+        assertThat(cluster.runTraffic(2000)).allMatch(CheckedRequest::isComplete);
     }
 
     @Test

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recorded delays do not depend on the simulated load, so refusing because of them could not save another request. */
 @ExtendWith(QuietLogs.class)
@@ -18,7 +19,7 @@ class SlowMachineAdmissionTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, 2);
 
     @ParameterizedTest
-    @CsvSource({"0, 1", "20, 1", "40, 1", "60, 1", "0, 2", "20, 2", "40, 2", "60, 2"})
+    @CsvSource({"0, 1", "20, 1", "40, 1", "60, 1", "0, 2", "20, 2", "40, 2", "60, 2", "0, 3", "60, 3"})
     void recordedDelaysCauseNoRefusal(int firstLeafIndex, int slowdown) {
         OpenLoopClient client = new OpenLoopClient(cluster);
         client.candidateCounts = () -> 2;
@@ -29,6 +30,12 @@ class SlowMachineAdmissionTest {
 
         assertThat(outcome.completeCount).isPositive();
         assertThat(outcome.refusedCount).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("Record 10: a delay that keeps rising in both replicas looks like a standing queue")
+    void fourfoldRecordedDelaysCauseNoRefusal() {
+        recordedDelaysCauseNoRefusal(/* firstLeafIndex= */ 60, /* slowdown= */ 4);
     }
 
     /** The store serves 200 requests per second. The leaves' delays must not lower the limit that it needs. */
