@@ -23,5 +23,14 @@ it, then a voter.
 The tester's script then had no incomplete response in 70 pauses. A store of 729a25e9 was also upgraded node by node under a root of that release, with a kill of
 the leader at each step, and none of 3,112 writes failed.
 
-**Cost.** Each write takes one more round trip to a follower, and under load that includes the fsync of the next append.
+**Cost.** Each write takes one more round trip to a follower, and under load that includes the fsync of the next append. With three nodes and
+`store.StoreMeasurement` on one idle 32-vCPU machine, three alternating runs showed no cost beyond their spread:
+
+| | Before | After |
+| --- | --- | --- |
+| 2,000 writes per second, median | 13.0, 12.9, 12.9 ms | 13.6, 13.0, 12.7 ms |
+| The same, p99 | 31, 25, 22 ms | 26, 27, 24 ms |
+| Loading 500,000 rows | 14.2, 9.6, 9.2 s | 9.2, 9.3, 8.4 s |
+
+Slower disks, and a real network, were not measured.
 A leader of the earlier release still has the bug.

@@ -152,3 +152,12 @@ It missed 25 of the 68; the figure covers the whole machine, whose 6 other cores
 122,985 acknowledged changes had no loss, stale row or failed read, and the longest write stall was 1.7 s.
 
 Untested guess: nodes log synchronously, so a stalled disk may stop a root's thread just when a store fault makes it log a warning.
+
+## After reads stopped needing a leader
+
+With [K73](k73-own-write-blocked-reads.md) and [K74](k74-absence-during-an-election.md) fixed, the check no longer excuses an unproven absence after one node's
+fault. 32 schedules on three reserved cores passed, the new faults included, and the longest write stall was 2.0 s.
+
+Seven more ran on four cores that other programs shared, and one of them failed `READS_CONTINUE` (seed 66, with `--faults REPLACE_VOTER,EXCHANGE_ADDRESSES,INBOUND_CUT,RESTART_ROOT`).
+A root gave 429 to 11 requests, 11 s after the leader's kill, while the replaced voter was starting again. Its log named a standing queue in its own threads, and both roots had been taking 120 to
+580 ms per request. That points to a lack of CPU time rather than to the store, but the run was not repeated. The CPU pressure report printed nothing.
