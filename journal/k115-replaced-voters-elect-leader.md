@@ -9,6 +9,9 @@ founders, of which the two were a majority.
 **Fix.** The floor in that case is the confirmed leader's last committed entry. A candidate whose log reaches it knows of the replacement, and every
 legitimate leader's log does.
 
+`PollRound` also confirms no leader whose log ends before an index that a node with other voters knows to be committed. Otherwise such a leader of an earlier release
+would lower the real voters' floors.
+
 **Test.** `VoteGuardTest.aReplacedVoterVotesOnlyForALogThatHasItsReplacement`. The tester's script passes.
 
 **Limit.** Two replaced voters that both still run an earlier release can elect each other. With tokens, upgraded nodes refuse their appends.

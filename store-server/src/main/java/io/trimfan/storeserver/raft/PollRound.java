@@ -30,7 +30,9 @@ public record PollRound(long startNanos, Map<Integer, LogState> states) {
         for (Map.Entry<Integer, LogState> entry : states.entrySet()) {
             LogState state = entry.getValue();
             Long commitIndex = state.leaderCommitIndex();
-            if (commitIndex != null && hasMajority(state.voterSets(), nodeId -> isUpToTerm(nodeId, state.term()))) {
+            if (commitIndex != null
+                    && hasMajority(state.voterSets(), nodeId -> isUpToTerm(nodeId, state.term()))
+                    && !hasOutdatedVoters(state)) {
                 return new Leader(entry.getKey(), commitIndex, state);
             }
         }
@@ -51,6 +53,14 @@ public record PollRound(long startNanos, Map<Integer, LogState> states) {
                 .filter(newest -> hasMajority(newest.voterSets(), reports::containsKey))
                 .map(LogState::knownCommitIndex)
                 .orElse(null);
+    }
+
+    /** Replaced voters that run an earlier release can elect each other. Their log ends before the entries of their successors. */
+    private boolean hasOutdatedVoters(LogState leader) {
+        return states.values().stream()
+                .anyMatch(state -> !state.voterSets().equals(leader.voterSets())
+                        && state.knownCommitIndex() != null
+                        && state.knownCommitIndex() > leader.lastEntry().index());
     }
 
     private boolean isUpToTerm(int nodeId, long term) {

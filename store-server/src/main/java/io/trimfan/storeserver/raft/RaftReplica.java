@@ -179,8 +179,10 @@ public final class RaftReplica implements AutoCloseable {
         NodeStatus ownStatus = statuses.get(self.id());
         // This node's state was read first, so the leader has every entry that it had applied, unless the voters lost
         // some.
+        // A voter keeps its replica, which may then be the only copy.
         if (leader != null
                 && ownStatus != null
+                && ownStatus.selectVoters().stream().noneMatch(voter -> voter.id() == self.id())
                 && ownStatus.appliedIndex() > leader.state().lastEntry().index()) {
             failure.compareAndSet(
                     null,

@@ -52,6 +52,16 @@ final class VoteGuardTest {
     }
 
     @Test
+    void aLeaderOfReplacedVotersIsNotConfirmed() {
+        LogState replacedLeader = new LogState(9, new LogPosition(9, 20), true, 20L, null, List.of(Set.of(1, 2, 3)));
+        LogState replacedFollower = new LogState(9, new LogPosition(9, 20), true, null, null, List.of(Set.of(1, 2, 3)));
+        LogState current = new LogState(4, new LogPosition(4, 90), true, null, 90L, List.of(Set.of(3, 4, 5)));
+
+        assertThat(new PollRound(0, Map.of(1, replacedLeader, 2, replacedFollower, 3, current)).findConfirmedLeader())
+                .isNull();
+    }
+
+    @Test
     void waitsForAVoterThatOnlyANewerLogNames() {
         VoteGuard guard = new VoteGuard(1, true);
         LogState old = new LogState(1, new LogPosition(1, 5), true, null, null, List.of(Set.of(1, 2, 3)));
