@@ -32,3 +32,6 @@ Those include the time in the sockets of the starved root and driver, which the 
 The fixture of the last gave every incomplete outcome a latency of 500 ms, and now gives that only to late ones.
 
 **Cost.** A loaded root that is paused answers the requests in progress with 429. An overload workload passes only if its driver has enough cores.
+
+**Still open.** The time in a starved root's sockets is what `SlowClientTest.requestThatWaitedInTheSocketPastItsDeadlineIsNotScored` shows. It is marked as
+expected to fail.

@@ -38,11 +38,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients that stall an upload, or do not read their responses, hold bounded memory and do not affect the others. */
 class SlowClientTest extends AbstractApiTest {
@@ -193,6 +195,28 @@ class SlowClientTest extends AbstractApiTest {
                         .sum())
                 .isEqualTo(sumMetric("trimfan_api_call_seconds_count"))
                 .isLessThan(UNREAD_CALL_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail("K100: the deadline starts when the root reads a request, not when the request reaches its socket")
+    void requestThatWaitedInTheSocketPastItsDeadlineIsNotScored() throws IOException {
+        CompletableFuture<Void> paused = new CompletableFuture<>();
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        api.service.catalogReadListener = () -> {
+            paused.complete(null);
+            resumed.join();
+        };
+        // The write stands in for a starved event loop.
+        OutputStream output = openSocket().getOutputStream();
+        output.write((formatHeaders("/v1/features/write", 2) + "{}").getBytes(UTF_8));
+        assertThat(paused).succeedsWithin(TIMEOUT);
+        output.write((formatHeaders("/v1/score", JSON_REQUEST.length()) + JSON_REQUEST).getBytes(UTF_8));
+        resumed.completeOnTimeout(true, 2 * ScoreQuery.DEFAULT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        await().atMost(TIMEOUT)
+                .until(() -> sumMetric("trimfan_api_call_seconds_count") + sumMetric("trimfan_api_errors_total") == 2);
+
+        assertThat(api.service.queries).isEmpty();
     }
 
     private double sumMetric(String name) {
