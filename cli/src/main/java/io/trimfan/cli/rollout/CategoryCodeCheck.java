@@ -1,8 +1,8 @@
 package io.trimfan.cli.rollout;
 
+import com.google.common.collect.Sets;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelArtifact;
@@ -37,7 +37,7 @@ final class CategoryCodeCheck implements VersionCheck {
     public void checkVersion(RecordReader reader, ModelVersion proposed) {
         StringCategories proposedLists = getLists(reader, proposed);
         Signature proposedSignature = reader.getSignature(proposed.model(), proposed.version());
-        List<String> columns = proposedLists.possibleLists().keySet().stream()
+        List<String> columns = Sets.union(proposedLists.possibleLists().keySet(), proposedLists.integerLists().keySet()).stream()
                 .filter(column -> !exemptFeatures.contains(column) && readsCodes(proposedSignature, column))
                 .toList();
         if (columns.isEmpty()) {
@@ -67,7 +67,7 @@ final class CategoryCodeCheck implements VersionCheck {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION,
                     "version '%s' of model '%s' and version '%s' of model '%s', which is live or a rollback target, differ in"
-                            + " --stored-categories: one reads feature '%s' as category codes and the other as values. To"
+                            + " --stored-categories or in the type of their categories:" + " one reads feature '%s' as category codes and the other as values. To"
                             + " accept wrong scores from one of the two, pass --allow-category-mismatch=%s",
                     proposed.version(),
                     proposed.model(),
@@ -98,7 +98,7 @@ final class CategoryCodeCheck implements VersionCheck {
             ModelArtifact artifact = reader.getArtifact(version.model(), version.version());
             return ModelImporter.readStringCategories(
                     artifact.content(),
-                    Catalog.of(artifact.signature().getFeatures()),
+                    reader.getCatalog(),
                     reader.getDecisions(version.model(), version.version()));
         });
     }

@@ -64,6 +64,11 @@ final class CategoryAssignments {
         }
     }
 
+    /** Overrides the catalog's type of a column. */
+    void setStringColumn(int columnIndex, boolean isString) {
+        stringColumns.set(columnIndex, isString);
+    }
+
     /** Returns, per assignment, the name of each list's column or {@code NO_COLUMN}. */
     List<List<String>> listAssignments(BiPredicate<Integer, LightGbmColumn> isPlausible) {
         BitSet[] candidates = findCandidates(isPlausible);
@@ -156,8 +161,9 @@ final class CategoryAssignments {
 
     private static ListKind classifyList(List<JsonNode> categories, boolean storesCodes) {
         if (CategoryLists.hasStrings(categories)) {
-            boolean isConvertible =
-                    CategoryLists.hasNumberTexts(categories) || CategoryLists.hasUnmappedTexts(categories);
+            boolean isConvertible = CategoryLists.hasNumberTexts(categories)
+                    || CategoryLists.hasUnmappedTexts(categories)
+                    || CategoryLists.hasNullTexts(categories);
             return isConvertible && !storesCodes ? ListKind.NUMBER_TEXTS : ListKind.STRINGS;
         }
         if (!CategoryLists.requiresEncoding(categories)) {

@@ -11,6 +11,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ImportOptions.StoredCategories;
 import io.trimfan.core.feature.Feature;
+import io.trimfan.core.value.NullTexts;
 import io.trimfan.model.tree.InputEncoding;
 import java.math.BigDecimal;
 import java.nio.charset.CharsetEncoder;
@@ -48,6 +49,10 @@ final class CategoryLists {
         return categories.stream().map(JsonNode::asText).toList();
     }
 
+    static List<Long> toLongs(List<JsonNode> categories) {
+        return categories.stream().map(JsonNode::asLong).toList();
+    }
+
     /** Whether a string is a number other than its code, so that a stored number has two readings. */
     static boolean hasNumberTexts(List<JsonNode> categories) {
         return IntStream.range(0, categories.size()).anyMatch(code -> {
@@ -56,7 +61,7 @@ final class CategoryLists {
         });
     }
 
-    private static @Nullable BigDecimal parseNumberText(JsonNode category) {
+    static @Nullable BigDecimal parseNumberText(JsonNode category) {
         String text = category.isTextual() ? category.textValue().strip() : "";
         return NUMBER.matcher(text).matches() ? new BigDecimal(text) : null;
     }
@@ -76,16 +81,27 @@ final class CategoryLists {
         });
     }
 
+    /** Whether the strings look like a numeric column, and a nullable feature stores one of them, such as "None", as null. */
+    static boolean hasNullTexts(List<JsonNode> categories) {
+        List<String> texts = categories.stream()
+                .filter(JsonNode::isTextual)
+                .map(category -> category.textValue().strip())
+                .toList();
+        return texts.stream().anyMatch(NullTexts::isNullNumber)
+                && texts.stream().anyMatch(CONVERTIBLE_TEXT.asMatchPredicate());
+    }
+
     /** Returns the ambiguity of a column that the trees read, if its feature is numeric and its list has number texts. */
     static Optional<Ambiguity> findNumberTextAmbiguity(
             String columnName, List<JsonNode> categories, Catalog catalog, ImportOptions options) {
         if (options.storedCategories() == StoredCategories.CODES || isStringColumn(columnName, catalog)) {
             return Optional.empty();
         }
-        if (hasUnmappedTexts(categories)) {
+        Feature feature = catalog.findFeature(columnName);
+        if (hasUnmappedTexts(categories) || (feature != null && feature.nullable() && hasNullTexts(categories))) {
             String description =
                     ("feature '%.300s' is not a string and its categories are the strings %.100s, so a stored category"
-                                    + " would be mistaken for an index into that list. Store them in a string feature")
+                                    + " would be mistaken for an index into that list, or for null. Store them in a string feature")
                             .formatted(columnName, categories);
             if (options.storedCategories() == StoredCategories.VALUES) {
                 throw invalidArgument("--stored-categories=values does not apply: %s", description);

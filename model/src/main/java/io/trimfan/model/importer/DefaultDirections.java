@@ -28,6 +28,7 @@ final class DefaultDirections {
     private final BitSet nonZeroInputs = new BitSet();
 
     private int numericSplitCount;
+    private boolean hasZeroSensitiveCategory;
     private @Nullable Feature zeroSensitiveFeature;
 
     DefaultDirections(TreeEnsemble ensemble) {
@@ -40,7 +41,10 @@ final class DefaultDirections {
             return;
         }
         boolean isNonZero = nonZeroInputs.get(split.inputIndex());
-        if (zeroSensitiveFeature == null && !isNonZero && split.goesLeft(0) != split.missingGoesLeft()) {
+        boolean isZeroSensitive = !isNonZero && split.goesLeft(0) != split.missingGoesLeft();
+        // A categorical split can have either direction without missing values, so it is no evidence against them.
+        hasZeroSensitiveCategory |= isZeroSensitive && split instanceof TreeNode.CategoricalSplit;
+        if (zeroSensitiveFeature == null && isZeroSensitive) {
             zeroSensitiveFeature = getFeature(split.inputIndex());
         }
         if (split instanceof TreeNode.NumericSplit numeric) {
@@ -74,7 +78,8 @@ final class DefaultDirections {
 
     /** Whether training evidently had no missing values, so that it cannot have read a 0 as one. */
     boolean excludesMissingValues() {
-        return numericSplitCount >= MIN_UNIFORM_SPLIT_COUNT
+        return !hasZeroSensitiveCategory
+                && numericSplitCount >= MIN_UNIFORM_SPLIT_COUNT
                 && (leftInputs.isEmpty() || rightInputs.isEmpty())
                 && firstThresholdsByInput.asMap().values().stream().allMatch(DefaultDirections::separatesValues);
     }

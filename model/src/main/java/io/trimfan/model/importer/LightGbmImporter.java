@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -118,17 +119,24 @@ final class LightGbmImporter {
     }
 
     StringCategories getStringCategories(Catalog catalog) {
-        ImmutableSetMultimap<String, List<String>> possibleLists =
-                pandasCategories.getPossibleStringLists(catalog, findFractionalColumns(), options.categoryColumns());
+        ImmutableSetMultimap<String, List<String>> possibleLists = pandasCategories.getPossibleStringLists(
+                catalog, findReadColumns(), findFractionalColumns(), options.categoryColumns());
         ImmutableSetMultimap<String, List<String>> usualLists = pandasCategories.getStringLists();
         Set<String> decidedColumns =
                 options.categoryColumns() == null ? Set.of() : Set.copyOf(options.categoryColumns());
+        ImmutableMap.Builder<String, List<Long>> integerLists = ImmutableMap.builder();
+        categoriesByColumn.get().forEach((column, categories) -> {
+            if (categories.stream().allMatch(JsonNode::isNumber)) {
+                integerLists.put(columnNames.get(column), CategoryLists.toLongs(categories));
+            }
+        });
         return new StringCategories(
                 ImmutableSetMultimap.copyOf(Multimaps.filterEntries(
                         possibleLists,
                         entry -> decidedColumns.contains(entry.getKey())
                                 || usualLists.containsEntry(entry.getKey(), entry.getValue()))),
                 possibleLists,
+                integerLists.buildKeepingLast(),
                 options.storedCategories() == StoredCategories.VALUES);
     }
 

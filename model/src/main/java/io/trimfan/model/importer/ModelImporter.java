@@ -2,6 +2,7 @@ package io.trimfan.model.importer;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSetMultimap;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -57,10 +58,11 @@ public final class ModelImporter {
         };
     }
 
-    /** Returns the string categories of a version that was published with {@code decisions} and reads {@code catalog}. */
+    /** Returns the string categories of a version that was published with {@code decisions}. {@code catalog} may have unread columns. */
     public static StringCategories readStringCategories(byte[] artifact, Catalog catalog, ImportOptions decisions) {
         return switch (ModelFormat.detectFormat(artifact)) {
-            case LINEAR -> new StringCategories(ImmutableSetMultimap.of(), ImmutableSetMultimap.of(), false);
+            case LINEAR ->
+                new StringCategories(ImmutableSetMultimap.of(), ImmutableSetMultimap.of(), ImmutableMap.of(), false);
             case XGBOOST_JSON, XGBOOST_UBJSON -> new XgboostImporter(artifact, decisions).getStringCategories();
             case LIGHTGBM_TEXT -> new LightGbmImporter(artifact, decisions).getStringCategories(catalog);
         };

@@ -18,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,14 +146,30 @@ final class PandasCategories {
 
     /** Returns every list of strings that each column can have, given the {@code columnNames} that were decided. */
     ImmutableSetMultimap<String, List<String>> getPossibleStringLists(
-            Catalog catalog, Set<Integer> fractionalColumns, @Nullable List<String> columnNames) {
-        BitSet[] possibleColumns = new CategoryAssignments(lists, columns, catalog, Set.of(), /* storesCodes= */ true)
-                .findPossibleColumns((index, column) -> {
-                    String name = columnNames == null ? NO_COLUMN : columnNames.get(index);
-                    return name.equals(NO_COLUMN)
-                            ? !fractionalColumns.contains(column.index())
-                            : column.name().equals(name.replace(' ', '_'));
-                });
+            Catalog catalog,
+            Set<Integer> readColumns,
+            Set<Integer> fractionalColumns,
+            @Nullable List<String> columnNames) {
+        BiPredicate<Integer, LightGbmColumn> isPlausible = (index, column) -> {
+            String name = columnNames == null ? NO_COLUMN : columnNames.get(index);
+            return name.equals(NO_COLUMN)
+                    ? !fractionalColumns.contains(column.index())
+                    : column.name().equals(name.replace(' ', '_'));
+        };
+        CategoryAssignments assignments =
+                new CategoryAssignments(lists, columns, catalog, Set.of(), /* storesCodes= */ true);
+        List<LightGbmColumn> unreadColumns = columns.stream()
+                .filter(column -> !readColumns.contains(column.index()))
+                .toList();
+        unreadColumns.stream()
+                .filter(column -> catalog.findFeature(column.name()) == null && hasExactStringList(column, isPlausible))
+                .forEach(column -> assignments.setStringColumn(column.index(), true));
+        BitSet[] possibleColumns = assignments.findPossibleColumns(isPlausible);
+        if (!lists.isEmpty() && possibleColumns[0].isEmpty()) {
+            // Publication does not check the types of unread columns, so training may have had others.
+            unreadColumns.forEach(column -> assignments.setStringColumn(column.index(), false));
+            possibleColumns = assignments.findPossibleColumns(isPlausible);
+        }
         ImmutableSetMultimap.Builder<String, List<String>> listsByName = ImmutableSetMultimap.builder();
         for (int i = 0; i < lists.size(); i++) {
             if (CategoryLists.hasStrings(lists.get(i))) {
@@ -161,6 +179,14 @@ final class PandasCategories {
             }
         }
         return listsByName.build();
+    }
+
+    private boolean hasExactStringList(LightGbmColumn column, BiPredicate<Integer, LightGbmColumn> isPlausible) {
+        return column.kind() == Kind.CATEGORICAL
+                && IntStream.range(0, lists.size())
+                        .anyMatch(index -> column.maxCode() == lists.get(index).size() - 1
+                                && CategoryLists.hasStrings(lists.get(index))
+                                && isPlausible.test(index, column));
     }
 
     /** Returns each column's list of strings under the usual assignments. */

@@ -2,9 +2,11 @@ package io.trimfan.model.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -16,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param likelyLists the lists that the file, a decision or the usual way of training gives to each column
  * @param possibleLists also those that only an unusual way of training would give to it
+ * @param integerLists the lists of the columns whose categories are integers, which their features hold as values
  * @param storesValues whether a numeric feature holds the category itself, if its list has numbers as text
  */
 public record StringCategories(
         ImmutableSetMultimap<String, List<String>> likelyLists,
         ImmutableSetMultimap<String, List<String>> possibleLists,
+        ImmutableMap<String, List<Long>> integerLists,
         boolean storesValues) {
 
     /**
@@ -32,6 +36,9 @@ public record StringCategories(
 
     /** Returns how the two versions disagree about {@code column}, which both read from a numeric feature, or null. */
     public @Nullable Conflict findConflict(String column, StringCategories other) {
+        if (misreadsIntegers(column, other) || other.misreadsIntegers(column, this)) {
+            return new Conflict(List.of(), List.of(), -1);
+        }
         // The likely lists of one version must all recur in the other.
         List<List<String>> lists = listUnmatched(likelyLists.get(column), other, other.likelyLists.get(column));
         List<List<String>> otherLists =
@@ -53,6 +60,29 @@ public record StringCategories(
             }
         }
         return null;
+    }
+
+    /** Whether this version reads codes from {@code column}, and the integer categories of {@code other} are not those. */
+    private boolean misreadsIntegers(String column, StringCategories other) {
+        List<Long> integers = other.integerLists.get(column);
+        Set<List<String>> lists = likelyLists.get(column);
+        return integers != null
+                && !lists.isEmpty()
+                && lists.stream().noneMatch(list -> readsValues(list) || mayBeCodes(integers, list));
+    }
+
+    // A version may have been trained on the codes of the list, or of a longer one.
+    private static boolean mayBeCodes(List<Long> integers, List<String> list) {
+        if (IntStream.range(0, list.size()).allMatch(code -> list.get(code).equals(Integer.toString(code)))) {
+            return true;
+        }
+        return integers.stream().allMatch(integer -> {
+            if (integer < 0 || integer >= list.size()) {
+                return integers.getFirst() == 0 && integers.getLast() == integers.size() - 1;
+            }
+            BigDecimal number = CategoryLists.parseNumberText(TextNode.valueOf(list.get(integer.intValue())));
+            return number == null || number.compareTo(BigDecimal.valueOf(integer)) == 0;
+        });
     }
 
     private List<List<String>> listUnmatched(

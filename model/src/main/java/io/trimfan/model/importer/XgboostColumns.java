@@ -4,6 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSetMultimap;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ImportOptions;
@@ -38,6 +39,22 @@ final class XgboostColumns {
 
     String getName(int column) {
         return names.isEmpty() ? "f" + column : names.get(column);
+    }
+
+    boolean hasLists() {
+        return !lists.isEmpty();
+    }
+
+    /** Returns the lists of integer categories by column name. */
+    ImmutableMap<String, List<Long>> getIntegerLists() {
+        ImmutableMap.Builder<String, List<Long>> listByName = ImmutableMap.builder();
+        for (int column = 0; column < lists.size(); column++) {
+            List<JsonNode> categories = lists.get(column).getIntegerCategories();
+            if (!categories.isEmpty()) {
+                listByName.put(getName(column), CategoryLists.toLongs(categories));
+            }
+        }
+        return listByName.buildKeepingLast();
     }
 
     private List<JsonNode> getStrings(int column) {

@@ -111,9 +111,10 @@ final class XgboostImporter {
                             + " matrix, or its data had other missing values")
                     .formatted(evidence, feature.name());
         }
-        // A data frame, which is never sparse to XGBoost, gives its columns types other than "q".
+        // A data frame is never sparse to XGBoost. A matrix has only the types "q" and "c", and no category lists.
+        List<String> types = learner.featureTypes();
         boolean isFromDataFrame =
-                !learner.featureTypes().isEmpty() && !learner.featureTypes().contains("q");
+                !types.contains("q") && (columns.hasLists() || !types.stream().allMatch("c"::equals));
         Feature sensitiveFeature = directions.findZeroSensitiveFeature();
         return isFromDataFrame || sensitiveFeature == null || directions.excludesMissingValues()
                 ? null
@@ -124,7 +125,8 @@ final class XgboostImporter {
 
     StringCategories getStringCategories() {
         ImmutableSetMultimap<String, List<String>> lists = columns.getStringLists();
-        return new StringCategories(lists, lists, options.storedCategories() == StoredCategories.VALUES);
+        return new StringCategories(
+                lists, lists, columns.getIntegerLists(), options.storedCategories() == StoredCategories.VALUES);
     }
 
     /** May be called once. */

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ImportOptions.StoredCategories;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.importer.StringCategories.Conflict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CategoryConflictTest {
@@ -57,6 +61,50 @@ class CategoryConflictTest {
         assertThat(readCategories("'10','20'", ImportOptions.of(StoredCategories.CODES))
                         .findConflict("media", original))
                 .isEqualTo(new Conflict(List.of("10", "20"), List.of("10", "20"), -1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            10,20 | '10','20'       | true
+            0,1   | '1','2'         | true
+            10,20 | 'photo','video' | true
+            0,1   | 'photo','video' | false
+            1,2   | '0','1'         | false
+            1,2   | 10,20           | false
+            """)
+    void integerCategoriesConflictWithOtherCodes(String integers, String otherCategories, boolean isConflict) {
+        ImportOptions options = ImportOptions.ofCategoryColumns(List.of("tier", "media"));
+        StringCategories first = readCategories(integers, options);
+        StringCategories second = readCategories(otherCategories, options);
+
+        assertThat(first.findConflict("media", second) != null).isEqualTo(isConflict);
+        assertThat(second.findConflict("media", first) != null).isEqualTo(isConflict);
+    }
+
+    @Test
+    void listOfUnreadCategoricalColumnIsNotComparedForCount() {
+        String model =
+                "tree\nfeature_names=media count\nfeature_infos=%s [0:1]\nend of trees\npandas_categorical:[[%s]]\n";
+        StringCategories original = readModel(model.formatted("-1:0:1", "'photo','video'"), Catalog.EMPTY);
+        StringCategories shifted = readModel(model.formatted("-1:0:1:2", "'carousel','photo','video'"), Catalog.EMPTY);
+
+        assertThat(shifted.findConflict("count", original)).isNull();
+    }
+
+    @Test
+    void unreadStringFeatureWithoutListHidesNoConflict() {
+        Catalog catalog = Catalog.of(List.of(Feature.of("title", Scope.CANDIDATE, ValueType.STRING)));
+        String model =
+                "tree\nfeature_names=media title\nfeature_infos=-1:0:1 [0:99]\nend of trees\npandas_categorical:[[%s]]\n";
+
+        assertThat(readModel(model.formatted("'a','b'"), catalog)
+                        .findConflict("media", readModel(model.formatted("'b','a'"), catalog)))
+                .isNotNull();
+    }
+
+    private static StringCategories readModel(String model, Catalog catalog) {
+        return ModelImporter.readStringCategories(
+                model.replace('\'', '"').getBytes(UTF_8), catalog, ImportOptions.DEFAULT);
     }
 
     private static StringCategories readCategories(String mediaCategories, ImportOptions options) {

@@ -202,6 +202,17 @@ class LightGbmImporterTest {
         assertThat(resolveText(text.replace(categories, "\"False\", \"True\""))).isEqualTo(importText(MODEL));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\"0\", \"None\"", "\"False\", \"True\", \"nan\"", "\"0.0\", \"1.0\", \"NA\""})
+    void stringsThatAreStoredAsNullAreNotReadAsMissing(String categories) {
+        String text = MODEL.replace("[0:1] [0:1]", "[0:1] [0:9]").replace(":null", ":[[" + categories + "]]");
+        assertNewFileRefused(text, "Store them in a string feature");
+
+        String notNullable = text.replace("ctr age", "age ctr");
+        assertThat(resolveText(notNullable)).isEqualTo(importText(notNullable));
+        assertThat(resolveText(text.replace(categories, "\"EU\", \"NA\""))).isEqualTo(importText(MODEL));
+    }
+
     /** Returns the encoding in a version that was published without options. */
     private static InputEncoding importEncoding(String model) {
         return ((TreeEnsemble) importText(model)).inputs().getFirst().encoding();

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,22 @@ class XgboostImporterTest {
         assertThat(resolveText(model)).isEqualTo(importText(model));
         assertNewFileRefused(repeatTree(999, index -> index + ".25", _ -> 0), "--zeros=missing");
         assertNewFileRefused(repeatTree(1000, _ -> "0.74001", _ -> 0), "--zeros=missing");
+    }
+
+    @Test
+    void categoricalSplitOfMatrixRequiresDecision() {
+        String categoricalSplit = """
+                "split_type":[1,0,0],"categories":[0],"categories_nodes":[0],"categories_segments":[0],"categories_sizes":[1]""";
+        String numericSplit = "\"split_type\":[0,0,0]";
+        String allCategorical = addFrameTypes(MODEL)
+                .replace("\"int\"", "\"c\"")
+                .replace("[0,1,1]", "[1,1,1]")
+                .replace(numericSplit, categoricalSplit);
+        assertNewFileRefused(allCategorical, "--zeros=missing");
+
+        String mixed = repeatTree(1001, index -> index + ".25", index -> index == 0 ? 1 : 0)
+                .replaceFirst(Pattern.quote(numericSplit), categoricalSplit);
+        assertNewFileRefused(mixed, "--zeros=missing");
     }
 
     @Test
