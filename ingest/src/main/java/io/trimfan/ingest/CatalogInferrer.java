@@ -211,6 +211,11 @@ public final class CatalogInferrer {
         }
 
         @Override
+        public void rejectNullElement(int slot, String name) {
+            columns.get(slot).reportProblem("it has an array with a null element");
+        }
+
+        @Override
         public void finishRow() {
             rowCount++;
         }

@@ -25,6 +25,7 @@ final class ColumnProfile {
 
     private static final long MAX_FLOAT64_INTEGER = 1L << 53;
     private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
+    private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
     private static final Pattern DATE_PREFIX = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
     private static final Pattern NUMBER_WITH_UNIT =
@@ -101,6 +102,9 @@ final class ColumnProfile {
             observeType(ValueType.BOOL);
         } else if (INTEGER.matcher(text).matches()) {
             observeIntegerText(text);
+        } else if (INFINITY.matcher(text).matches()) {
+            // It has no type, because it is also a plausible word in a column of strings.
+            nonFiniteValue = text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
         } else {
             // Java also parses suffixes and hexadecimal, such as 7d and 0x1p3, which a load refuses.
             Double real = CharMatcher.anyOf("dDfFxX").matchesAnyOf(text) ? null : Doubles.tryParse(text);
@@ -153,6 +157,7 @@ final class ColumnProfile {
         return scalarCount >= rowCount
                 && firstString == null
                 && oversizedInteger == null
+                && nonFiniteValue == null
                 && Set.of(ValueType.INT8, ValueType.INT32, ValueType.INT64).containsAll(types);
     }
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogInferrerTest {
     private static final Feature EMBEDDING =
@@ -152,6 +153,28 @@ class CatalogInferrerTest {
 
         assertThat(draft.features()).containsExactly(AGE);
         assertThat(draft.notes()).hasSize(3).allMatch(note -> note.contains("which no feature can hold"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"id\":1,\"x\":0.5,\"unit\":\"inf\"}\n{\"id\":2,\"x\":Infinity,\"unit\":\"cav\"}",
+                "id,x,unit\n1,0.5,inf\n2,-inf,cav"
+            })
+    void omitsTextColumnOfNumbersWithInfinity(String text) throws IOException {
+        Draft draft = inferAndLoad(load.writeText("rows", text));
+
+        assertThat(draft.features()).containsExactly(Feature.of("unit", CANDIDATE, ValueType.STRING));
+        assertThat(draft.notes()).singleElement().asString().contains("'x' is omitted", "Infinity");
+    }
+
+    @Test
+    void omitsParquetColumnWithNullElement() throws Exception {
+        Draft draft = inferAndLoad(
+                load.writeParquet("SELECT 1 AS id, [1, NULL]::FLOAT[] AS embedding, 2::TINYINT AS age", "zstd"));
+
+        assertThat(draft.features()).containsExactly(AGE);
+        assertThat(draft.notes()).singleElement().asString().contains("'embedding' is omitted", "null");
     }
 
     @Test

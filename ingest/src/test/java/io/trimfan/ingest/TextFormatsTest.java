@@ -5,6 +5,7 @@ import static io.trimfan.ingest.TestLoad.CTR;
 import static io.trimfan.ingest.TestLoad.TAGS;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,24 @@ class TextFormatsTest {
         assertThat(summary.writtenRowCount()).isZero();
     }
 
+    @Test
+    void gzipFileWithOneInvertedBitWritesNoWrongRow() throws IOException {
+        load.features = List.of(AGE);
+        load.maxErrorCount = 10;
+        Random random = new Random(1);
+        byte[] bytes = compressText(IntStream.range(0, 200)
+                .mapToObj(id -> id + "," + random.nextInt(100) + "\n")
+                .collect(joining("", "id,age\n", "")));
+
+        // Damage near the end can make the decoder read the trailer as data.
+        for (int bitIndex = 8 * (bytes.length - 40); bitIndex < 8 * (bytes.length - 8); bitIndex++) {
+            byte[] damaged = bytes.clone();
+            damaged[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+            LoadSummary summary = load.loadFile(Files.write(load.directory.resolve("rows.gz"), damaged));
+            assertThat(summary.writtenRowCount()).isEqualTo(summary.error() == null ? 200 : 0);
+        }
+    }
+
     private static byte[] compressText(String text) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (OutputStream output = new GZIPOutputStream(bytes)) {
@@ -161,6 +181,58 @@ class TextFormatsTest {
 
         assertThat(summary.error()).contains("line 5 is another header");
         assertThat(summary.writtenRowCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,ctr_7d,age\n1,2,3id,age,ctr_7d\n7,8,9",
+                "id,ctr_7d,age\n1,2,\"3\"id,age,ctr_7d\n7,8,9",
+                "id,ctr_7d,age\n1,2,\"3\"\"id\",\"age\",\"ctr_7d\"\n7,8,9",
+                "id,ctr_7d,age\n1,2,age,ctr_7d,id\n7,8,9",
+                "ctr_7d,id,age\n1,2,3views,id,age\n7,8,9",
+                "id,ctr_7d,age\nid,likes,views\n7,8,9"
+            })
+    void joinedOrRenamedHeaderStopsLoad(String text) throws IOException {
+        load.features = List.of(CTR, AGE);
+        load.maxErrorCount = 10;
+
+        LoadSummary summary = load.loadText(text);
+
+        assertThat(summary.error()).contains("line 2", "another header");
+        assertThat(summary.writtenRowCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ",ID,id,2",
+                "x,ID,en,2",
+                ",ID,age,2",
+                "x,age,en,many",
+                "ID,en",
+                "1,paid,x,ID,2",
+                "1,US,en,2id,country,language,age",
+                "1,US,en,\"2\"id,country,language,age"
+            })
+    void invalidRowWithColumnNameIsSkipped(String row) throws IOException {
+        load.features = List.of(AGE);
+        load.maxErrorCount = 1;
+
+        assertThat(load.loadText("id,country,language,age\n" + row + "\n7,US,en,3\n")
+                        .error())
+                .isNull();
+        assertThat(load.fetchValues(7)).containsEntry("age", FeatureValue.ofLongs(AGE, 3));
+    }
+
+    @Test
+    void quotesThatJoinRowsWithSurplusSeparatorsAreAmbiguous() throws IOException {
+        load.features = List.of(AGE);
+
+        assertThat(load.loadText("id,caption,age\n2,\"Sun, sea,2\n3,a, b,3\n4,vinyl, 12\",4\n")
+                        .error())
+                .contains("quotes on line 2 are ambiguous");
+        assertThat(load.fetchValues(2)).isNull();
     }
 
     @Test

@@ -10,6 +10,7 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.feature.Feature;
+import io.trimfan.core.value.NullTexts;
 import io.trimfan.ingest.file.CsvTokenizer.CsvRecord;
 import java.io.IOException;
 import java.io.StringReader;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,6 @@ final class CsvReader implements FeatureFileReader {
     private static final int HEADER_SEARCH_LENGTH = 1 << 22;
     private static final int HEADER_SEARCH_LINES = 30;
     private static final int CHUNK_LENGTH = 1 << 18;
-    static final Set<String> NULL_TEXTS = Set.of("", "null", "NULL", "None", "NA", "N/A", "n/a", "#N/A", "<NA>", "\\N");
 
     private static final CharMatcher ARRAY_CHARACTERS = CharMatcher.anyOf("[]0123456789+-.,eE \r\n");
     private static final Splitter COMMA_SPLITTER = Splitter.on(',').trimResults();
@@ -49,6 +48,7 @@ final class CsvReader implements FeatureFileReader {
     private final CsvQuotes csvQuotes;
     private final char separator;
     private final int idIndex;
+    private final CsvHeaderCheck headerCheck;
     private List<CsvRecord> firstRecords;
 
     /** What ended the file early. It is thrown after the records that precede it. */
@@ -67,6 +67,11 @@ final class CsvReader implements FeatureFileReader {
         csvQuotes = options.csvQuotes();
         separator = header.separator();
         idIndex = Iterables.indexOf(names, options::isIdColumn);
+        BitSet numericColumns = new BitSet();
+        IntStream.range(0, slots.length)
+                .filter(index -> slots[index] != ColumnResolver.IGNORED && !stringColumns.get(index))
+                .forEach(numericColumns::set);
+        headerCheck = new CsvHeaderCheck(names, idIndex, numericColumns);
         tokenizer = new CsvTokenizer(
                 input.openReader(),
                 separator,
@@ -139,7 +144,7 @@ final class CsvReader implements FeatureFileReader {
                     break;
                 }
                 checkNoRowsEnclosed(record);
-                if (!isRepeatedHeader(record)) {
+                if (!headerCheck.isRepeatedHeader(record)) {
                     records.add(record);
                 }
                 length += record.textLength() + record.fields().size();
@@ -150,36 +155,6 @@ final class CsvReader implements FeatureFileReader {
         return records;
     }
 
-    /** Concatenated exports repeat the header. Throws if it differs, because the later rows have other columns. */
-    private boolean isRepeatedHeader(CsvRecord record) {
-        List<String> fields = record.fields();
-        if (idIndex < fields.size() && Longs.tryParse(fields.get(idIndex)) != null) {
-            return false;
-        }
-        List<String> headerNames = normalizeNames(names);
-        List<String> recordNames = normalizeNames(fields);
-        if (recordNames.equals(headerNames)) {
-            return true;
-        }
-        Set<String> distinctNames = Set.copyOf(recordNames);
-        if (IntStream.range(0, slots.length)
-                .anyMatch(index ->
-                        slots[index] != ColumnResolver.IGNORED && distinctNames.contains(headerNames.get(index)))) {
-            throw invalidArgument(
-                    "line %d is another header, with the columns %.300s instead of %.300s; load the parts as separate files",
-                    record.lineNumber(), fields, names);
-        }
-        return false;
-    }
-
-    // The byte order mark of a later export precedes its first name, and the quote around it.
-    private static List<String> normalizeNames(List<String> names) {
-        return names.stream()
-                .map(CharMatcher.anyOf("\uFEFF\"")::trimFrom)
-                .map(ColumnResolver::normalizeName)
-                .toList();
-    }
-
     /** Refuses a record of several lines if two of them would be rows without quoting. */
     private void checkNoRowsEnclosed(CsvRecord record) {
         if (csvQuotes != CsvQuotes.UNKNOWN
@@ -187,9 +162,12 @@ final class CsvReader implements FeatureFileReader {
                         .noneMatch(field -> CsvTokenizer.LINE_BREAK.matchesAnyOf(field) && !isNumberArray(field))) {
             return;
         }
+        int quotedIndex =
+                Math.min(Iterables.indexOf(record.fields(), CsvTokenizer.LINE_BREAK::matchesAnyOf), names.size() - 1);
         long rowCount = String.join(String.valueOf(separator), record.fields())
                 .lines()
                 .map(Splitter.on(separator).trimResults()::splitToList)
+                .map(fields -> removeSurplusFields(fields, quotedIndex))
                 .filter(fields -> resemblesRow(fields, record.fields()))
                 .count();
         if (rowCount > 1) {
@@ -200,6 +178,16 @@ final class CsvReader implements FeatureFileReader {
         }
     }
 
+    /** Aligns a line with the header, assuming that its surplus separators are text in the column {@code textIndex}. */
+    private List<String> removeSurplusFields(List<String> fields, int textIndex) {
+        List<String> aligned = new ArrayList<>(fields);
+        if (fields.size() > names.size()) {
+            aligned.subList(textIndex + 1, textIndex + 1 + fields.size() - names.size())
+                    .clear();
+        }
+        return aligned;
+    }
+
     /** Whether a line has an ID, and numbers in the features for which {@code recordFields} has them. */
     private boolean resemblesRow(List<String> fields, List<String> recordFields) {
         return fields.size() == names.size()
@@ -208,9 +196,7 @@ final class CsvReader implements FeatureFileReader {
                         .filter(index -> slots[index] != ColumnResolver.IGNORED && !stringColumns.get(index))
                         .filter(index -> Doubles.tryParse(recordFields.get(index)) != null)
                         .mapToObj(fields::get)
-                        .allMatch(field -> NULL_TEXTS.contains(field)
-                                || field.equalsIgnoreCase("NaN")
-                                || ARRAY_CHARACTERS.matchesAllOf(field));
+                        .allMatch(field -> NullTexts.isNullNumber(field) || ARRAY_CHARACTERS.matchesAllOf(field));
     }
 
     private static boolean isNumberArray(String field) {
@@ -264,7 +250,7 @@ final class CsvReader implements FeatureFileReader {
             } else {
                 sink.setString(slots[index], value);
             }
-        } else if (NULL_TEXTS.contains(text)) {
+        } else if (NullTexts.CSV.contains(text)) {
             sink.setNull(slots[index]);
         } else if ((text.startsWith("[") && text.endsWith("]")) || (text.startsWith("{") && text.endsWith("}"))) {
             // JSON writes [1, 2], NumPy [1 2] and PostgreSQL {1,2}.

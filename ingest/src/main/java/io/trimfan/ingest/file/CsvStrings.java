@@ -3,6 +3,7 @@ package io.trimfan.ingest.file;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.base.CharMatcher;
+import io.trimfan.core.value.NullTexts;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ public enum CsvStrings {
             return literal;
         }
         String trimmed = CharMatcher.whitespace().trimFrom(field);
-        boolean meansNull = CsvReader.NULL_TEXTS.contains(trimmed) || NAN_TEXTS.contains(trimmed);
+        boolean meansNull = NullTexts.CSV.contains(trimmed) || NAN_TEXTS.contains(trimmed);
         if (this == NORMALIZED) {
             return meansNull ? null : trimmed;
         }

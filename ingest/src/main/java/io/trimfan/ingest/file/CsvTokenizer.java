@@ -27,12 +27,14 @@ final class CsvTokenizer {
      * A record that starts on line {@code lineNumber}, and whose fields have {@code textLength} characters in all.
      *
      * @param error why the line is not valid CSV, in which case there are no fields
+     * @param fieldsAfterError the rest of a line that is not valid CSV, which starts after the offending character
      */
     record CsvRecord(
             long lineNumber,
             List<String> fields,
             long textLength,
-            @Nullable String error) {}
+            @Nullable String error,
+            List<String> fieldsAfterError) {}
 
     private final CsvParser parser;
     private final BitSet untrimmedColumns;
@@ -73,29 +75,36 @@ final class CsvTokenizer {
                     isBlank &= trimmed.isEmpty();
                 }
                 if (!isBlank) {
-                    return new CsvRecord(lineNumber, fields, textLength, null);
+                    return new CsvRecord(lineNumber, fields, textLength, null, List.of());
                 }
             }
             return null;
         } catch (JsonProcessingException e) {
             String cause = JsonErrors.describeCause(e) + "; if quotes are text in this file, pass --csv-quotes literal";
-            if (e instanceof JsonParseException && skipRestOfLine(lineNumber)) {
-                return new CsvRecord(lineNumber, List.of(), 1, "the row is not valid CSV: " + cause);
+            List<String> fieldsAfterError = new ArrayList<>();
+            if (e instanceof JsonParseException && skipRestOfLine(lineNumber, fieldsAfterError)) {
+                return new CsvRecord(
+                        lineNumber,
+                        List.of(),
+                        1L + String.join(",", fieldsAfterError).length(),
+                        "the row is not valid CSV: " + cause,
+                        fieldsAfterError);
             }
             throw invalidArgument("the row on line %d is not valid CSV: %s", lineNumber, cause);
         }
     }
 
     /** Returns false if the malformed record does not end on {@code lineNumber}, so that it may have enclosed other rows. */
-    private boolean skipRestOfLine(long lineNumber) throws IOException {
+    private boolean skipRestOfLine(long lineNumber, List<String> skippedFields) throws IOException {
         if (Integer.toUnsignedLong(parser.currentLocation().getLineNr()) != lineNumber) {
             return false;
         }
         try {
             while (parser.nextToken() == JsonToken.VALUE_STRING) {
-                if (LINE_BREAK.matchesAnyOf(parser.getText())) {
+                if (LINE_BREAK.matchesAnyOf(parser.getText()) || skippedFields.size() == MAX_FIELD_COUNT) {
                     return false;
                 }
+                skippedFields.add(parser.getText());
             }
             return true;
         } catch (JsonProcessingException _) {

@@ -1,27 +1,35 @@
 package io.trimfan.ingest.file;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
-import com.google.common.primitives.Doubles;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Tells whether two paths show which file is newer: by a sequence number, a date that starts with its year, or a time partition. */
+/** Tells whether two paths show which file is newer: by a timestamp that starts with its year, or by one sequence number. */
 final class NameAge {
     private static final Pattern DIGITS = Pattern.compile("\\d+");
-    private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
-    private static final Pattern YEAR_FIRST_DATE =
-            Pattern.compile("(19|20)\\d\\d(\\D\\d\\d?|(0[1-9]|1[0-2])[0-3]\\d)(\\D.*)?");
-    private static final Pattern TIME_OF_DAY = Pattern.compile("([01]\\d|2[0-3])[0-5]\\d([0-5]\\d\\d*)?");
+    private static final String MONTH = "(0?[1-9]|1[0-2])";
+    private static final String DAY = "(0?[1-9]|[12]\\d|3[01])";
+    private static final String TIME_OF_DAY = "([-_ T.]([01]?\\d|2[0-3])([-_:.]?[0-5]\\d){0,2}(\\d{3}){0,3})?";
 
-    /** A year, a year and month with what follows them, or a Unix time. */
-    private static final Pattern TIMESTAMP =
-            Pattern.compile("(19|20)\\d\\d((0[1-9]|1[0-2])([0-3]\\d\\d{0,9})?)?|1\\d{9}(\\d{3})?");
+    /** A year, optionally with the finer units, or a Unix time. In {@code top2000-01-02-27}, the year is 27. */
+    private static final Pattern TIMESTAMP = Pattern.compile("(?<!\\d)((19|20)\\d\\d("
+            + "(?<separator>[-_./])(?!(\\d\\d?\\k<separator>){2}(2[4-9]|[3-9]\\d)(?!\\d))"
+            + MONTH + "(\\k<separator>" + DAY + TIME_OF_DAY + ")?"
+            + "|(0[1-9]|1[0-2])((0[1-9]|[12]\\d|3[01])(\\d{1,9}|" + TIME_OF_DAY + "))?"
+            + ")?|1\\d{9}(\\d{3}){0,2})(?!\\d)");
+
+    private static final int FULL_DATE_LENGTH = "YYYYMMDD".length();
+
+    /** Its digits can resemble a timestamp. */
+    private static final Pattern RANDOM_TEXT =
+            Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\p{XDigit}{20,}");
 
     /** A larger number may be a process ID, a random number or a date that starts with its day. */
     private static final Pattern SEQUENCE_NUMBER = Pattern.compile("0*\\d{1,3}");
@@ -30,127 +38,151 @@ final class NameAge {
     private static final List<String> TIME_UNITS =
             List.of("year", "quarter", "month", "week", "date", "dt", "ds", "day", "hour", "hr", "minute");
 
-    /** Partition columns in which any number ascends with time. */
-    private static final Set<String> SEQUENCE_COLUMNS = Set.of("time", "timestamp", "ts", "version", "offset", "batch");
+    /** Their numbers wrap around, so they show an order only below a coarser unit. */
+    private static final List<String> CYCLIC_UNITS = List.of("quarter", "month", "week", "hour", "hr", "minute");
+
+    /** An entity can move to a lower value of any other column, such as {@code visibility} or {@code expiry_date}. */
+    private static final Pattern ASCENDING_COLUMN = Pattern.compile(
+            "((event|snapshot|partition|load|ingest|ingestion|export|run|update|processing|log|as_of)_)?" + "("
+                    + String.join("|", TIME_UNITS) + "|time|timestamp|ts|version|offset|batch|snapshot)");
 
     private NameAge() {}
 
-    /** Whether {@link PathOrder} sorts the two paths by age. */
-    static boolean isOrderSignificant(Path firstPath, Path secondPath) {
-        List<String> first = Streams.stream(firstPath).map(Path::toString).toList();
-        List<String> second = Streams.stream(secondPath).map(Path::toString).toList();
+    /** Whether the names show that {@code secondPath} is newer than {@code firstPath}, or do not differ. */
+    static boolean isOlder(Path firstPath, Path secondPath) {
+        List<String> first = Streams.stream(firstPath).map(NameAge::decodeName).toList();
+        List<String> second =
+                Streams.stream(secondPath).map(NameAge::decodeName).toList();
         int index = findMismatch(first, second);
         if (index < 0) {
-            return true;
+            return firstPath.getNameCount() != secondPath.getNameCount() || firstPath.equals(secondPath);
         }
         String name = first.get(index);
         String otherName = second.get(index);
-        PartitionValue partition = PartitionValue.parse(name);
-        PartitionValue otherPartition = PartitionValue.parse(otherName);
-        if (partition != null && otherPartition != null && partition.column().equals(otherPartition.column())) {
-            if (partition.text() == null || otherPartition.text() == null) {
-                return false;
-            }
-            String column = normalizeColumn(partition);
-            if (SEQUENCE_COLUMNS.contains(column)
-                    && Doubles.tryParse(partition.text()) != null
-                    && Doubles.tryParse(otherPartition.text()) != null) {
-                return true;
-            }
-            // An entity can move to a lower value of any other column, such as visibility=1 to visibility=0.
-            if (!TIME_UNITS.contains(column)
-                    && !SEQUENCE_COLUMNS.contains(column)
-                    && !YEAR_FIRST_DATE.matcher(partition.text()).matches()) {
-                return false;
-            }
+        List<String> remainder = first.subList(index, first.size());
+        List<String> otherRemainder = second.subList(index, second.size());
+        if ((PartitionValue.parse(name) != null && findUnit(name).isEmpty())
+                || !hasSamePattern(name, otherName)
+                || compareFirstDifference(name, otherName) >= 0
+                || hasDescendingTimestamp(
+                        String.join("/", remainder), String.join("/", otherRemainder), FULL_DATE_LENGTH)) {
+            return false;
         }
-        return hasSamePattern(name, otherName)
-                && showsAge(name, otherName)
-                && !isContradictedBelow(first.subList(index, first.size()), second.subList(index, second.size()));
-    }
-
-    private static boolean showsAge(String name, String otherName) {
         List<String> numbers = listNumbers(name);
         List<String> otherNumbers = listNumbers(otherName);
-        int index = findMismatch(numbers, otherNumbers);
-        if (index < 0) {
-            return false;
+        int numberIndex = findMismatch(numbers, otherNumbers);
+        String number = numbers.get(numberIndex);
+        String otherNumber = otherNumbers.get(numberIndex);
+        if (isInTimestamp(name, numberIndex) && isInTimestamp(otherName, numberIndex)) {
+            return number.length() == otherNumber.length() || otherNumber.length() <= 2;
         }
-        boolean followsYear = numbers.subList(0, index).stream().anyMatch(TIMESTAMP.asMatchPredicate());
-        if (!isOrdinal(numbers.get(index), followsYear) || !isOrdinal(otherNumbers.get(index), followsYear)) {
-            return false;
-        }
-        // Only a leading year shows that the first number outweighs the later ones, which it does not in 31-01-2027.
-        int direction = compareNumbers(numbers.get(index), otherNumbers.get(index));
-        boolean startsWithYear = TIMESTAMP.matcher(numbers.get(index)).matches()
-                || (followsYear
-                        && numbers.subList(index, numbers.size()).stream().noneMatch(YEAR.asMatchPredicate()));
-        return direction != 0 && (startsWithYear || !hasOppositeNumber(name, otherName, direction));
+        // No later number may outweigh a sequence number, as the month does in 31-01-27.
+        return SEQUENCE_NUMBER.matcher(number).matches()
+                && SEQUENCE_NUMBER.matcher(otherNumber).matches()
+                && IntStream.range(numberIndex + 1, numbers.size())
+                        .allMatch(laterIndex -> numbers.get(laterIndex).equals(otherNumbers.get(laterIndex))
+                                || (isInTimestamp(name, laterIndex) && isInTimestamp(otherName, laterIndex)))
+                && !hasDescendingTimestamp(name, otherName, 0)
+                && !mayWrapAround(first.subList(0, index), name)
+                && !mayStartWithDay(first, second, index)
+                && !isContradictedBelow(remainder, otherRemainder);
     }
 
-    /** Whether a coarser unit follows the first names, as in {@code 31/01/2027}, and a later number has the other order. */
+    private static boolean mayWrapAround(List<String> parentNames, String name) {
+        return CYCLIC_UNITS.contains(findUnit(name))
+                && !TIMESTAMP.matcher(name).find()
+                && parentNames.stream()
+                        .noneMatch(parent -> !findUnit(parent).isEmpty()
+                                || TIMESTAMP.matcher(parent).find());
+    }
+
+    /** Whether the names at {@code index} are plain numbers and a later one descends, without a year above, as in {@code 31/01/27}. */
+    private static boolean mayStartWithDay(List<String> names, List<String> otherNames, int index) {
+        int yearIndex = Math.max(0, index - 3);
+        return DIGITS.matcher(names.get(index)).matches()
+                && names.subList(yearIndex, index).stream().noneMatch(TIMESTAMP.asPredicate())
+                && IntStream.range(index + 1, Math.min(names.size(), otherNames.size()))
+                        .anyMatch(laterIndex -> DIGITS.matcher(names.get(laterIndex))
+                                        .matches()
+                                && compareFirstDifference(names.get(laterIndex), otherNames.get(laterIndex)) > 0);
+    }
+
+    /** Whether a name that may be a coarser unit follows the first ones, as in {@code day=31/month=1}, and descends. */
     private static boolean isContradictedBelow(List<String> names, List<String> otherNames) {
-        List<String> numbers = listNumbers(names.getFirst());
-        List<String> otherNumbers = listNumbers(otherNames.getFirst());
-        int numberIndex = findMismatch(numbers, otherNumbers);
-        int direction = compareNumbers(numbers.get(numberIndex), otherNumbers.get(numberIndex));
-        boolean hasYear = numbers.stream().anyMatch(TIMESTAMP.asMatchPredicate());
-        int unitIndex = findUnitIndex(names.getFirst());
-        boolean hasCoarserUnit = false;
-        boolean hasOppositeNumber = false;
+        int unitIndex = TIME_UNITS.indexOf(findUnit(names.getFirst()));
         for (int index = 1; index < Math.min(names.size(), otherNames.size()); index++) {
             String name = names.get(index);
-            if (hasSamePattern(name, otherNames.get(index))) {
-                int laterUnitIndex = findUnitIndex(name);
-                hasCoarserUnit |= (laterUnitIndex >= 0 && laterUnitIndex < unitIndex)
-                        || listNumbers(name).stream().anyMatch(TIMESTAMP.asMatchPredicate());
-                hasOppositeNumber |= hasOppositeNumber(name, otherNames.get(index), direction);
+            String otherName = otherNames.get(index);
+            int laterUnitIndex = TIME_UNITS.indexOf(findUnit(name));
+            boolean mayBeCoarser = (laterUnitIndex >= 0 && (unitIndex < 0 || laterUnitIndex < unitIndex))
+                    || TIMESTAMP.matcher(name).find();
+            if (mayBeCoarser
+                    && hasSamePattern(name, otherName)
+                    && (compareFirstDifference(name, otherName) > 0 || hasDescendingTimestamp(name, otherName, 0))) {
+                return true;
             }
         }
-        return !hasYear && hasCoarserUnit && hasOppositeNumber;
+        return false;
     }
 
-    private static boolean isOrdinal(String number, boolean followsYear) {
-        return SEQUENCE_NUMBER.matcher(number).matches()
-                || TIMESTAMP.matcher(number).matches()
-                || (followsYear && TIME_OF_DAY.matcher(number).matches());
+    /** Compares the corresponding timestamps of two texts, among those with at least {@code minLength} digits. */
+    private static boolean hasDescendingTimestamp(String text, String otherText, int minLength) {
+        return Streams.zip(
+                        listTimestamps(text, minLength).stream(),
+                        listTimestamps(otherText, minLength).stream(),
+                        String::compareTo)
+                .anyMatch(direction -> direction > 0);
     }
 
-    private static boolean hasOppositeNumber(String name, String otherName, int direction) {
-        return Streams.zip(listNumbers(name).stream(), listNumbers(otherName).stream(), NameAge::compareNumbers)
-                .anyMatch(laterDirection -> laterDirection == -direction);
-    }
-
-    private static int findUnitIndex(String name) {
-        PartitionValue partition = PartitionValue.parse(name);
-        return partition == null ? -1 : TIME_UNITS.indexOf(normalizeColumn(partition));
-    }
-
-    private static String normalizeColumn(PartitionValue partition) {
-        return CharMatcher.is('_').trimFrom(ColumnResolver.normalizeName(partition.column()));
-    }
-
-    private static boolean hasSamePattern(String name, String otherName) {
-        return DIGITS.matcher(decodeName(name))
-                .replaceAll("0")
-                .equals(DIGITS.matcher(decodeName(otherName)).replaceAll("0"));
-    }
-
-    // The escapes in a partition's time, such as %3A for a colon, have digits.
-    private static String decodeName(String name) {
-        PartitionValue partition = PartitionValue.parse(name);
-        return partition == null ? name : partition.column() + "=" + partition.text();
-    }
-
-    private static List<String> listNumbers(String name) {
-        return DIGITS.matcher(decodeName(name))
+    /** Returns the digits of each timestamp, with two per unit after the year. */
+    private static List<String> listTimestamps(String text, int minLength) {
+        return TIMESTAMP
+                .matcher(RANDOM_TEXT.matcher(text).replaceAll("x"))
                 .results()
-                .map(MatchResult::group)
+                .map(match -> listNumbers(match.group()).stream()
+                        .map(number -> Strings.padStart(number, 2, '0'))
+                        .collect(Collectors.joining()))
+                .filter(digits -> digits.length() >= minLength)
                 .toList();
     }
 
-    private static int compareNumbers(String number, String otherNumber) {
-        return new BigInteger(number).compareTo(new BigInteger(otherNumber));
+    private static boolean isInTimestamp(String name, int numberIndex) {
+        int offset = DIGITS.matcher(name).results().toList().get(numberIndex).start();
+        return TIMESTAMP.matcher(name).results().anyMatch(match -> match.start() <= offset && offset < match.end());
+    }
+
+    /** Returns the unit of a partition whose values ascend with time, or an empty string. */
+    private static String findUnit(String name) {
+        PartitionValue partition = PartitionValue.parse(name);
+        String column =
+                partition == null ? "" : CharMatcher.is('_').trimFrom(ColumnResolver.normalizeName(partition.column()));
+        return ASCENDING_COLUMN.matcher(column).matches() ? column.substring(column.lastIndexOf('_') + 1) : "";
+    }
+
+    private static boolean hasSamePattern(String name, String otherName) {
+        return DIGITS.matcher(name)
+                .replaceAll("0")
+                .equals(DIGITS.matcher(otherName).replaceAll("0"));
+    }
+
+    // The escapes in a partition's time, such as %3A for a colon, have digits.
+    private static String decodeName(Path name) {
+        PartitionValue partition = PartitionValue.parse(name.toString());
+        return partition == null || partition.text() == null
+                ? name.toString()
+                : partition.column() + "=" + partition.text();
+    }
+
+    private static List<String> listNumbers(String name) {
+        return DIGITS.matcher(name).results().map(MatchResult::group).toList();
+    }
+
+    /** Compares the first numbers whose texts differ, or returns 0. */
+    private static int compareFirstDifference(String name, String otherName) {
+        List<String> numbers = listNumbers(name);
+        List<String> otherNumbers = listNumbers(otherName);
+        int index = findMismatch(numbers, otherNumbers);
+        return index < 0 ? 0 : new BigInteger(numbers.get(index)).compareTo(new BigInteger(otherNumbers.get(index)));
     }
 
     /** Returns the first index at which both lists have an element and differ, or -1. */

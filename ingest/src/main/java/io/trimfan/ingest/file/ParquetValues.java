@@ -1,7 +1,5 @@
 package io.trimfan.ingest.file;
 
-import static io.trimfan.core.TrimfanException.invalidArgument;
-
 import java.util.BitSet;
 import org.apache.parquet.column.ColumnReader;
 
@@ -86,9 +84,7 @@ final class ParquetValues {
         if ((presenceWords[rowIndex / Long.SIZE] & (1L << rowIndex)) == 0) {
             sink.setNull(column.slot());
         } else if (rowsWithNullElement.get(rowIndex)) {
-            throw invalidArgument(
-                    "'%s' has a null element; only a whole value may be null",
-                    column.field().getName());
+            sink.rejectNullElement(column.slot(), column.field().getName());
         } else if (isList) {
             elements.writeArray(listOffsets[valueIndex], listOffsets[valueIndex + 1], sink, column.slot());
         } else {

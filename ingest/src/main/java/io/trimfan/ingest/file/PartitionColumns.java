@@ -174,6 +174,11 @@ final class PartitionColumns implements ColumnResolver {
         }
 
         @Override
+        public void rejectNullElement(int slot, String name) {
+            sink.rejectNullElement(markAssigned(slot), name);
+        }
+
+        @Override
         public void skipKey(String name) {
             sink.skipKey(name);
         }

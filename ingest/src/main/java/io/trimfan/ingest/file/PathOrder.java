@@ -50,9 +50,9 @@ final class PathOrder {
 
     private PathOrder() {}
 
-    /** Whether the names show that {@code second} is newer than {@code first}. */
+    /** Whether the names show that {@code second} is newer than {@code first}. Both orders must agree, unlike for {@code version=1.9} and {@code version=1.10}. */
     static boolean isOlderByName(Path first, Path second) {
-        return NameAge.isOrderSignificant(first, second)
+        return NameAge.isOlder(first, second)
                 && sortPaths(List.of(first, second)).getFirst().equals(first);
     }
 

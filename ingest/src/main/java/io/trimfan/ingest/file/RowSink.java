@@ -1,5 +1,7 @@
 package io.trimfan.ingest.file;
 
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
 import io.trimfan.core.feature.ValueType;
 
 /**
@@ -34,6 +36,11 @@ public interface RowSink {
     void setDoubles(int slot, double[] values);
 
     void setTexts(int slot, String[] texts);
+
+    /** Reports an array with a null element in the column {@code name}. If this returns, the value is skipped. */
+    default void rejectNullElement(int slot, String name) {
+        throw invalidArgument("'%s' has a null element; only a whole value may be null", name);
+    }
 
     /** Reports a key of a JSON line whose value is not read. */
     default void skipKey(String name) {}

@@ -44,6 +44,10 @@ final class TruncatableStream extends ProxyInputStream {
         truncation = failure;
     }
 
+    boolean isTruncated() {
+        return truncation != null;
+    }
+
     void checkComplete() throws IOException {
         if (truncation != null) {
             throw truncation;
