@@ -1,0 +1,19 @@
+# K139: partition names selected the older row
+
+Found by an independent tester (a model) of model import and feature files. A load stored the older row for `version=1.9` and `version=1.10`, `timestamp=31012027`,
+`expires=` above `date=`, and `batch=` or `hour=` above an opposite date. `top2000-31-01-27` passed for a date in 2000.
+
+`NameAge` guessed too much, and did not check that the sort had compared the numbers as it had. These guesses are deleted:
+
+- Any number in a column such as `version` or `timestamp`. Values now follow the rules for file names.
+- A date in any column. Only listed columns count.
+- Any numbers after a year. A timestamp must be a valid one.
+- Several numbers that ascend together, as from `01-02` to `12-30`. Outside timestamps, only one may differ.
+- A cyclic unit such as `hour` without a coarser one above it.
+
+The sort must agree, and a full date further down the path in the opposite order cancels the order. UUIDs are ignored there, because their digits
+would refuse some ordinary tables at random.
+
+Tests: `DirectoryLoadTest.numbersThatShowNoAgeOrderNoFiles`. The cases `version=1.25`, `offset=-10` and `created=`, which expected an order, tested
+deleted guesses. Cost: such files need `--last-file-wins` if they disagree, as does `offset=1000`. Still trusted: `day=31` after `day=1`, since the released
+docs order `day=9` and `day=10`, and one small number that is no age.
