@@ -37,9 +37,13 @@ final class CategoryCodeCheck implements VersionCheck {
     public void checkVersion(RecordReader reader, ModelVersion proposed) {
         StringCategories proposedLists = getLists(reader, proposed);
         Signature proposedSignature = reader.getSignature(proposed.model(), proposed.version());
-        List<String> columns = Sets.union(proposedLists.possibleLists().keySet(), proposedLists.integerLists().keySet()).stream()
-                .filter(column -> !exemptFeatures.contains(column) && readsCodes(proposedSignature, column))
-                .toList();
+        List<String> columns =
+                Sets.union(
+                                proposedLists.possibleLists().keySet(),
+                                proposedLists.integerLists().keySet())
+                        .stream()
+                        .filter(column -> !exemptFeatures.contains(column) && readsCodes(proposedSignature, column))
+                        .toList();
         if (columns.isEmpty()) {
             return;
         }
@@ -67,7 +71,8 @@ final class CategoryCodeCheck implements VersionCheck {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION,
                     "version '%s' of model '%s' and version '%s' of model '%s', which is live or a rollback target, differ in"
-                            + " --stored-categories or in the type of their categories:" + " one reads feature '%s' as category codes and the other as values. To"
+                            + " --stored-categories or in the type of their categories:"
+                            + " one reads feature '%s' as category codes and the other as values. To"
                             + " accept wrong scores from one of the two, pass --allow-category-mismatch=%s",
                     proposed.version(),
                     proposed.model(),
@@ -97,9 +102,7 @@ final class CategoryCodeCheck implements VersionCheck {
         return listsByVersion.computeIfAbsent(version, _ -> {
             ModelArtifact artifact = reader.getArtifact(version.model(), version.version());
             return ModelImporter.readStringCategories(
-                    artifact.content(),
-                    reader.getCatalog(),
-                    reader.getDecisions(version.model(), version.version()));
+                    artifact.content(), reader.getCatalog(), reader.getDecisions(version.model(), version.version()));
         });
     }
 
