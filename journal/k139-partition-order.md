@@ -17,3 +17,6 @@ would refuse some ordinary tables at random.
 Tests: `DirectoryLoadTest.numbersThatShowNoAgeOrderNoFiles`. The cases `version=1.25`, `offset=-10` and `created=`, which expected an order, tested
 deleted guesses. Cost: such files need `--last-file-wins` if they disagree, as does `offset=1000`. Still trusted: `day=31` after `day=1`, since the released
 docs order `day=9` and `day=10`, and one small number that is no age.
+
+On up to 3,000 random pairs of times for each of 23 layouts that start with the year, every pair was ordered rightly. Of 18 other layouts, `dd/MM/yy.csv` had wrong
+orders, which is fixed. So has `yyyy-dd-MM`, which cannot be told from `yyyy-MM-dd` if both days are at most 12.

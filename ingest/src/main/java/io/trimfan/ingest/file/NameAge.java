@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 /** Tells whether two paths show which file is newer: by a timestamp that starts with its year, or by one sequence number. */
 final class NameAge {
     private static final Pattern DIGITS = Pattern.compile("\\d+");
+    private static final Pattern NUMBER_WITH_EXTENSION = Pattern.compile("\\d+(\\.\\D.*)?");
     private static final String MONTH = "(0?[1-9]|1[0-2])";
     private static final String DAY = "(0?[1-9]|[12]\\d|3[01])";
     private static final String TIME_OF_DAY = "([-_ T.]([01]?\\d|2[0-3])([-_:.]?[0-5]\\d){0,2}(\\d{3}){0,3})?";
@@ -102,7 +103,8 @@ final class NameAge {
         return DIGITS.matcher(names.get(index)).matches()
                 && names.subList(yearIndex, index).stream().noneMatch(TIMESTAMP.asPredicate())
                 && IntStream.range(index + 1, Math.min(names.size(), otherNames.size()))
-                        .anyMatch(laterIndex -> DIGITS.matcher(names.get(laterIndex))
+                        .anyMatch(laterIndex -> NUMBER_WITH_EXTENSION
+                                        .matcher(names.get(laterIndex))
                                         .matches()
                                 && compareFirstDifference(names.get(laterIndex), otherNames.get(laterIndex)) > 0);
     }
