@@ -2,7 +2,6 @@ package io.trimfan.registry;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Comparators;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
@@ -38,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 final class ClusterWatcher implements Watcher, AutoCloseable {
     private record Endpoints(List<LeafEndpoint> leaves) {}
 
+    private record SeenRecord(Revision revision, Object content) {}
+
     private final RegistrySession session;
     private final @Nullable String partition;
     private final Consumer<ClusterState> listener;
@@ -49,7 +50,7 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
 
     // Only the task's thread accesses these.
     private final Map<String, Object> valueByPath = new HashMap<>();
-    private final Map<String, Revision> highestRevisionByPath = new HashMap<>();
+    private final Map<String, SeenRecord> latestRecordByPath = new HashMap<>();
     private long sessionId = -1;
 
     /** A null {@code partition} selects a root's view; otherwise the view is that of the partition's leaves. */
@@ -134,9 +135,12 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
                                 () -> reader.getDeployment(model).withoutHistory()));
             }
         });
-        checkRevision(znodes, clusterId, RegistryPaths.TOPOLOGY, topology.revision());
-        deployments.forEach((model, deployment) ->
-                checkRevision(znodes, clusterId, RegistryPaths.toDeploymentPath(model), deployment.revision()));
+        checkRevision(znodes, clusterId, RegistryPaths.TOPOLOGY, new SeenRecord(topology.revision(), topology));
+        deployments.forEach((model, deployment) -> checkRevision(
+                znodes,
+                clusterId,
+                RegistryPaths.toDeploymentPath(model),
+                new SeenRecord(deployment.revision(), deployment)));
         if (partition != null) {
             return new ClusterState(clusterId, Catalog.EMPTY, topology, deployments, List.of());
         }
@@ -146,11 +150,16 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
         return new ClusterState(clusterId, catalog, topology, deployments, endpoints.leaves());
     }
 
-    /** Nodes ignore a revision below one that they have seen, so the registry must start an epoch above that. */
-    private void checkRevision(Znodes znodes, String clusterId, String path, Revision revision) {
-        Revision highest = highestRevisionByPath.merge(path, revision, Comparators::max);
-        if (highest.isAfter(revision)) {
-            EpochReports.createReport(znodes, clusterId, highest.epoch());
+    /**
+     * Nodes ignore a revision that is not above those that they have seen, so the registry must start a higher epoch. After
+     * a loss of changes, another change can have the revision of a lost one.
+     */
+    private void checkRevision(Znodes znodes, String clusterId, String path, SeenRecord current) {
+        SeenRecord latest = latestRecordByPath.get(path);
+        if (latest == null || current.revision().isAfter(latest.revision())) {
+            latestRecordByPath.put(path, current);
+        } else if (!current.equals(latest)) {
+            EpochReports.createReport(znodes, clusterId, latest.revision().epoch());
         }
     }
 

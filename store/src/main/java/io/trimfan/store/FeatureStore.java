@@ -13,6 +13,7 @@ import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.backend.StoreUri;
+import io.trimfan.store.backend.WriteFence;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.replicated.ReplicatedBackend;
 import io.trimfan.store.replicated.ReplicatedUri;
@@ -49,19 +50,25 @@ public interface FeatureStore extends AutoCloseable {
 
     /**
      * Blocks until the store at {@code uri}, which may be a Valkey or Redis Cluster, durably has a {@link
-     * io.trimfan.store.backend.WriteFence}, or none. Returns whether it had one.
+     * WriteFence}, or none. Returns whether it had one.
      */
     @CanIgnoreReturnValue
     static boolean setFenced(String uri, Credentials credentials, boolean fenced) {
+        return setFenced(uri, credentials, fenced, WriteFence.ANY_OWNER);
+    }
+
+    /** Sets a fence for {@code ownerId}, or removes it unless it has another owner. Returns whether the store had a fence. */
+    @CanIgnoreReturnValue
+    static boolean setFenced(String uri, Credentials credentials, boolean fenced, long ownerId) {
         if (!uri.startsWith(ReplicatedUri.PREFIX) && StoreUri.parse(uri) instanceof StoreUri.Valkey valkey) {
             try (ClusterConnection cluster = ClusterConnection.open(valkey).orElse(null)) {
                 if (cluster != null) {
-                    return cluster.setFenced(fenced);
+                    return cluster.setFenced(fenced, ownerId);
                 }
             }
         }
         try (StoreBackend backend = openBackend(StoreUri.checkExists(uri), credentials)) {
-            return backend.setFenced(fenced);
+            return backend.setFenced(fenced, ownerId);
         }
     }
 

@@ -135,6 +135,22 @@ public abstract class FeatureStoreContract {
         assertThat(writeRow(1, createGroup("tags", 3))).isEqualTo(fetchRow(1).getRevision());
     }
 
+    @Test
+    void fenceIsRemovedOnlyByItsLastOwner() {
+        FeatureStore.setFenced(uri, Credentials.NONE, true, 1);
+        FeatureStore.setFenced(uri, Credentials.NONE, true, 2);
+
+        FeatureStore.setFenced(uri, Credentials.NONE, false, 1);
+        assertFailure(store.deleteEntities(CANDIDATE, new long[] {1}), Code.FAILED_PRECONDITION, "resume-store-writes");
+
+        FeatureStore.setFenced(uri, Credentials.NONE, false, 2);
+        assertThat(writeRow(1, createGroup("tags", 3))).isEqualTo(fetchRow(1).getRevision());
+
+        FeatureStore.setFenced(uri, Credentials.NONE, true, 3);
+        FeatureStore.setFenced(uri, Credentials.NONE, false);
+        assertThat(awaitResult(store.deleteEntities(CANDIDATE, new long[] {1}))).isOne();
+    }
+
     /** Writes a user, 2,999 candidates of which one expires, and a tombstone. */
     public static void writeEveryKindOfEntity(FeatureStore source) {
         long nowMillis = System.currentTimeMillis();

@@ -28,7 +28,7 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
         /** See {@link ImportPart}. Only the replicated store takes it. */
         IMPORT_PART,
         /**
-         * Makes a shard of the replicated store refuse every later batch. It names no entity and is alone in its batch. Its
+         * Makes a shard of the replicated store refuse every later batch. Its ID is that of the fence's owner, and it is alone in its batch. Its
          * outcome is {@code APPLIED_TO_EXISTING} if the shard was fenced.
          */
         FENCE,
@@ -72,8 +72,8 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
         return ofParameters(Kind.DELETE, scope, id, startParameters(eventTimeMillis));
     }
 
-    public static EntityChange ofFence(boolean fenced) {
-        return new EntityChange(fenced ? Kind.FENCE : Kind.UNFENCE, Scope.USER, 0, StoredEntity.ABSENT);
+    public static EntityChange ofFence(boolean fenced, long ownerId) {
+        return new EntityChange(fenced ? Kind.FENCE : Kind.UNFENCE, Scope.USER, ownerId, StoredEntity.ABSENT);
     }
 
     public static EntityChange ofImport(Scope scope, long id, StoredEntity entity) {

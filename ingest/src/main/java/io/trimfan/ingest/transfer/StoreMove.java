@@ -4,6 +4,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.backend.StoreScan;
+import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class StoreMove {
     private final String sourceUri;
     private final Credentials sourceCredentials;
+
+    private final long ownerId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
 
     /** Null until this move has fenced the source. */
     private @Nullable Boolean wasFenced;
@@ -20,12 +23,14 @@ public final class StoreMove {
         this.sourceCredentials = sourceCredentials;
     }
 
-    /** Blocks. The source refuses writes from before its first scan. If the copy fails, it is left as it was found. */
+    /** Blocks. The source refuses writes from before its first scan. If the copy fails, it removes the fence unless another move has set it too. */
     public static EntityCounts moveStore(
             String sourceUri, Credentials sourceCredentials, String targetUri, Credentials targetCredentials) {
         StoreMove move = new StoreMove(sourceUri, sourceCredentials);
         try {
-            return StoreTransfer.fillStore(move::openSource, targetUri, targetCredentials);
+            EntityCounts counts = StoreTransfer.fillStore(move::openSource, targetUri, targetCredentials);
+            move.confirmFence();
+            return counts;
         } catch (RuntimeException e) {
             move.undoFence(e);
             throw e;
@@ -38,7 +43,7 @@ public final class StoreMove {
             // A source that cannot be read is not worth stopping.
             SourceScan.open(List.of(sourceUri), sourceCredentials).close();
             try {
-                wasFenced = FeatureStore.setFenced(sourceUri, sourceCredentials, true);
+                wasFenced = FeatureStore.setFenced(sourceUri, sourceCredentials, true, ownerId);
             } catch (TrimfanException e) {
                 throw new TrimfanException(
                         e.getCode(),
@@ -51,10 +56,20 @@ public final class StoreMove {
         return SourceScan.open(List.of(sourceUri), sourceCredentials);
     }
 
+    /** Also takes the fence back from a move that started later, and may still fail. */
+    private void confirmFence() {
+        if (!FeatureStore.setFenced(sourceUri, sourceCredentials, true, ownerId)) {
+            wasFenced = false;
+            throw new TrimfanException(
+                    TrimfanException.Code.FAILED_PRECONDITION,
+                    "the source's writes were resumed during the copy; repeat it with a new, empty target");
+        }
+    }
+
     private void undoFence(RuntimeException cause) {
         try {
             if (wasFenced != null && !wasFenced) {
-                FeatureStore.setFenced(sourceUri, sourceCredentials, false);
+                FeatureStore.setFenced(sourceUri, sourceCredentials, false, ownerId);
             }
         } catch (TrimfanException e) {
             cause.addSuppressed(e);

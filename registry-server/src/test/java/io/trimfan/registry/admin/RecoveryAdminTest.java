@@ -125,6 +125,28 @@ class RecoveryAdminTest {
         waitForLeafVersion("2");
     }
 
+    @Test
+    void otherContentWithASeenRevisionStartsAnEpoch() throws IOException {
+        resetServer();
+        RegistryClient client = REGISTRY.createCluster();
+        Deployment original = new RolloutAdmin(client).getDeployment("click");
+        Revision lostRevision = new RolloutAdmin(client)
+                .deployModel("click", "2", List.of(), createRequest())
+                .revision();
+        List<ClusterState> states = new CopyOnWriteArrayList<>();
+        REGISTRY.connectClient().watchPartition("p0", states::add);
+        await().until(() -> !states.isEmpty());
+
+        client.getSession().runTransaction(transaction -> {
+            transaction.putDeployment(new Deployment("click", lostRevision, "1", null, List.of(), original.history()));
+            return true;
+        });
+
+        await().until(() ->
+                states.getLast().deployments().get("click").revision().isAfter(lostRevision));
+        assertThat(states.getLast().deployments().get("click").stableVersion()).isEqualTo("1");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restoreSupersedesEpochOfClockThatWasAhead(boolean isOwnEnsemble) throws IOException {

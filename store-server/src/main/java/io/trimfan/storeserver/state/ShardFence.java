@@ -1,10 +1,12 @@
 package io.trimfan.storeserver.state;
 
+import com.google.common.primitives.Longs;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange.Kind;
 import io.trimfan.store.backend.WriteFence;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +16,17 @@ final class ShardFence {
 
     /** Returns the {@link BatchResults} of a batch that sets the fence or is stopped by it, and null for any other. */
     static byte @Nullable [] interceptBatch(Transaction transaction, long index, ChangeBatch batch) {
-        boolean isFenced = transaction.readValue(Keys.FENCE) != null;
+        byte[] owner = transaction.readValue(Keys.FENCE);
+        boolean isFenced = owner != null;
         Kind kind = batch.changes().size() == 1 ? batch.changes().getFirst().kind() : null;
         if (kind == Kind.FENCE) {
-            transaction.writeValue(Keys.FENCE, new byte[] {1});
+            transaction.writeValue(
+                    Keys.FENCE, Longs.toByteArray(batch.changes().getFirst().id()));
         } else if (kind == Kind.UNFENCE) {
-            transaction.deleteKey(Keys.FENCE);
+            long ownerId = batch.changes().getFirst().id();
+            if (ownerId == WriteFence.ANY_OWNER || Arrays.equals(owner, Longs.toByteArray(ownerId))) {
+                transaction.deleteKey(Keys.FENCE);
+            }
         } else {
             return isFenced ? BatchResults.encodeFailure(Code.FAILED_PRECONDITION, WriteFence.MESSAGE) : null;
         }

@@ -61,8 +61,8 @@ public interface StoreBackend extends AutoCloseable {
 
     StoreScan openScan();
 
-    /** Blocks until the store durably has a {@link WriteFence}, or none. Returns whether it had one. */
-    boolean setFenced(boolean fenced);
+    /** Blocks until the store durably has a {@link WriteFence}, or none of {@code ownerId}. Returns whether it had one. */
+    boolean setFenced(boolean fenced, long ownerId);
 
     /** Returns the JSON of a layout. Never blocks. */
     CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId);

@@ -9,6 +9,9 @@ public final class WriteFence {
             "the feature store takes no writes, because `trimfan features copy` is moving or has"
                     + " moved its rows to another store; write to that one, or run `trimfan admin resume-store-writes` to keep using this one";
 
+    /** A fence has the owner ID of its last setter, and is removed only with that ID or with this one. */
+    public static final long ANY_OWNER = 0;
+
     private WriteFence() {}
 
     public static TrimfanException createRefusal() {

@@ -111,8 +111,8 @@ public final class ReplicatedBackend implements StoreBackend {
     }
 
     @Override
-    public boolean setFenced(boolean fenced) {
-        var batch = new ShardWriter.Batch(List.of(), List.of(EntityChange.ofFence(fenced)));
+    public boolean setFenced(boolean fenced, long ownerId) {
+        var batch = new ShardWriter.Batch(List.of(), List.of(EntityChange.ofFence(fenced, ownerId)));
         boolean wasFenced = false;
         for (ShardClient shard : shards) {
             ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());

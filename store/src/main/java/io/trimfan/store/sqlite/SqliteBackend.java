@@ -26,6 +26,7 @@ import io.trimfan.store.backend.WriteQueue;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -39,9 +40,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A SQLite file that the processes of one machine share. In WAL mode, readers never wait for a writer. */
 public final class SqliteBackend implements StoreBackend {
+    private static final Logger logger = LoggerFactory.getLogger(SqliteBackend.class);
+
     private static final int READER_COUNT = 4;
     private static final int MAX_QUEUED_READS = 1024;
 
@@ -77,9 +82,11 @@ public final class SqliteBackend implements StoreBackend {
         Queue<SqliteConnection> connections = new ConcurrentLinkedQueue<>();
         try {
             MoreFiles.createParentDirectories(file);
+            WalOwner.checkOwner(file);
             while (connections.size() < READER_COUNT + 1) {
                 connections.add(SqliteConnection.open(file));
             }
+            WalOwner.recordOwner(file);
             return new SqliteBackend(file, connections);
         } catch (IOException | SQLException e) {
             connections.forEach(SqliteConnection::close);
@@ -114,10 +121,10 @@ public final class SqliteBackend implements StoreBackend {
     }
 
     @Override
-    public boolean setFenced(boolean fenced) {
+    public boolean setFenced(boolean fenced, long ownerId) {
         try (SqliteConnection connection = SqliteConnection.open(file)) {
             boolean wasFenced = connection.isFenced();
-            connection.setFenced(fenced);
+            connection.setFenced(fenced, ownerId);
             openFiles.checkUnchanged();
             return wasFenced;
         } catch (SQLException e) {
@@ -200,6 +207,18 @@ public final class SqliteBackend implements StoreBackend {
     public void close() {
         readExecutor.close();
         idleReadConnections.forEach(SqliteConnection::close);
-        writeConnection.close();
+        try {
+            try (writeConnection) {
+                // SQLite leaves the log of a moved database behind, where the next process would find it.
+                if (!openFiles.listOrphanedLogFiles(file).isEmpty() && writeConnection.truncateWal()) {
+                    for (Path path : openFiles.listOrphanedLogFiles(file)) {
+                        Files.deleteIfExists(path);
+                    }
+                }
+            }
+            WalOwner.deleteStaleRecord(file);
+        } catch (IOException | SQLException e) {
+            logger.warn("Cannot remove the log of the SQLite feature store {}: {}", file, e.toString());
+        }
     }
 }

@@ -138,6 +138,14 @@ final class SqliteConnection implements AutoCloseable {
         }
     }
 
+    /** Moves the log's pages into the file that this connection opened. Returns false if another connection prevents it. */
+    boolean truncateWal() throws SQLException {
+        try (ResultSet result =
+                prepareStatement("PRAGMA wal_checkpoint(TRUNCATE)").executeQuery()) {
+            return result.getInt(1) == 0;
+        }
+    }
+
     boolean isFenced() throws SQLException {
         try (ResultSet result = prepareStatement("SELECT 1 FROM sqlite_schema WHERE name = 'fence_user_rows_insert'")
                 .executeQuery()) {
@@ -146,8 +154,19 @@ final class SqliteConnection implements AutoCloseable {
     }
 
     /** The fence consists of triggers, so it stops the writers of every release. */
-    void setFenced(boolean fenced) throws SQLException {
+    void setFenced(boolean fenced, long ownerId) throws SQLException {
         runTransaction(() -> {
+            executeSql("CREATE TABLE IF NOT EXISTS fence_owner (id INTEGER NOT NULL)");
+            boolean isOwner = prepareStatement("DELETE FROM fence_owner WHERE id = ?", ownerId)
+                            .executeUpdate()
+                    > 0;
+            if (!fenced && !isOwner && ownerId != WriteFence.ANY_OWNER) {
+                return;
+            }
+            executeSql("DELETE FROM fence_owner");
+            if (fenced) {
+                prepareStatement("INSERT INTO fence_owner VALUES (?)", ownerId).executeUpdate();
+            }
             for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
                 for (String table : List.of(getTable(scope), getMetadataTable(scope))) {
                     for (String event : List.of("insert", "update", "delete")) {

@@ -2,7 +2,6 @@ package io.trimfan.store.sqlite;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.sql.SQLException;
@@ -25,17 +24,27 @@ record SqliteFiles(Map<Path, Object> fileKeysByPath) {
     }
 
     void checkUnchanged() throws SQLException {
-        for (var entry : fileKeysByPath.entrySet()) {
-            try {
-                if (!readFileKey(entry.getKey()).equals(entry.getValue())) {
-                    throw new NoSuchFileException(entry.getKey().toString());
-                }
-            } catch (IOException e) {
+        for (Path path : fileKeysByPath.keySet()) {
+            if (!isUnchanged(path)) {
                 throw new SQLException(
                         "%s has been removed or replaced since this process opened it; restart the process"
-                                .formatted(entry.getKey()),
-                        e);
+                                .formatted(path));
             }
+        }
+    }
+
+    /** Returns the log's files if they are still in place but their database is not, and otherwise nothing. */
+    List<Path> listOrphanedLogFiles(Path file) {
+        List<Path> unchanged =
+                fileKeysByPath.keySet().stream().filter(this::isUnchanged).toList();
+        return unchanged.size() == 2 && !unchanged.contains(file) ? unchanged : List.of();
+    }
+
+    private boolean isUnchanged(Path path) {
+        try {
+            return readFileKey(path).equals(fileKeysByPath.get(path));
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -80,7 +80,7 @@ public final class ClusterConnection implements AutoCloseable {
      * Like {@link ValkeyBackend#setFenced}. Release 0.1 writes no row of a slot that has a fence key, whose hash
      * tag is the lowest number in that slot.
      */
-    public boolean setFenced(boolean fenced) {
+    public boolean setFenced(boolean fenced, long ownerId) {
         Map<Integer, byte[]> keysBySlot = new HashMap<>();
         for (int tag = 0; keysBySlot.size() < SlotHash.SLOT_COUNT; tag++) {
             byte[] key = encodeText(FENCE_KEY_FORMAT.formatted(tag));
@@ -89,7 +89,10 @@ public final class ClusterConnection implements AutoCloseable {
         var commands = channel.async();
         boolean wasFenced = awaitResult(commands.exists(encodeText(FENCE_KEY_FORMAT.formatted(0)))) > 0;
         awaitResult(StoreFutures.combineAll(keysBySlot.values().stream()
-                .map(key -> (fenced ? commands.set(key, encodeText(1)) : commands.del(key)).toCompletableFuture())));
+                .map(key -> (fenced
+                                ? commands.set(key, encodeText(ownerId))
+                                : ValkeyWriter.removeFence(commands, key, ownerId))
+                        .toCompletableFuture())));
         return wasFenced;
     }
 

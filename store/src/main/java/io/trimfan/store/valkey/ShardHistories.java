@@ -43,10 +43,6 @@ public final class ShardHistories {
 
     static ShardHistories readFrom(RedisClusterCommands<byte[], byte[]> commands) {
         ShardHistories histories = new ShardHistories();
-        ValkeyScan.scanKeys(commands, ValkeyKeys.HISTORY_PREFIX)
-                .forEach(key -> commands.hgetall(key)
-                        .forEach((name, value) -> histories.addField(
-                                SlotHash.getSlot(key), new String(name, US_ASCII), new String(value, US_ASCII))));
         // A witness is a sorted set of SLOT:EPOCH, scored by the commit count.
         ValkeyScan.scanKeys(commands, WITNESS_PREFIX)
                 .flatMap(key -> commands.zrangeWithScores(key, 0, -1).stream())
@@ -56,6 +52,11 @@ public final class ShardHistories {
                             new Position(Integer.parseInt(parts.getFirst()), Long.parseLong(parts.getLast()), (long)
                                     member.getScore()));
                 });
+        // Histories are read last, so that they include every witnessed commit of a store that takes writes.
+        ValkeyScan.scanKeys(commands, ValkeyKeys.HISTORY_PREFIX)
+                .forEach(key -> commands.hgetall(key)
+                        .forEach((name, value) -> histories.addField(
+                                SlotHash.getSlot(key), new String(name, US_ASCII), new String(value, US_ASCII))));
         return histories;
     }
 

@@ -157,8 +157,8 @@ public final class ValkeyBackend implements StoreBackend {
     }
 
     @Override
-    public boolean setFenced(boolean fenced) {
-        return new ValkeyWriter(node, new LayoutCache(this), aofSyncer).setFenced(fenced);
+    public boolean setFenced(boolean fenced, long ownerId) {
+        return new ValkeyWriter(node, new LayoutCache(this), aofSyncer).setFenced(fenced, ownerId);
     }
 
     /** Uses the server's clock, as commits do. */

@@ -35,6 +35,9 @@ final class ValkeyRead {
     /** Valkey prefetches the memory of 16 keys at a time, and of only the first 16 of one command. */
     private static final int KEYS_PER_MGET = 16;
 
+    private static final byte[] SCRIPT = LuaScripts.loadScript("read-entities.lua");
+
+    private final boolean serverEvicts;
     private final byte[][] keys;
     private final byte[][] rows;
     private final byte[][] metadata;
@@ -74,7 +77,8 @@ final class ValkeyRead {
         public void set(long value) {}
     }
 
-    private ValkeyRead(Scope scope, long[] ids) {
+    private ValkeyRead(Scope scope, long[] ids, boolean serverEvicts) {
+        this.serverEvicts = serverEvicts;
         keys = ValkeyKeys.encodeEntityKeys(EntityKey.listKeys(scope, ids));
         rows = new byte[ids.length][];
         metadata = new byte[ids.length][];
@@ -82,7 +86,8 @@ final class ValkeyRead {
 
     static CompletableFuture<EncodedRows> readRows(
             ValkeyNode node, Purpose purpose, Scope scope, long[] ids, long timeMillis) {
-        ValkeyRead attempt = new ValkeyRead(scope, ids);
+        ValkeyRead attempt = new ValkeyRead(
+                scope, ids, node.isRebuildable() && node.getMonitor().mayEvictKeys());
         Supplier<CompletableFuture<Void>> read = () -> node.getProvenConnection(purpose)
                 .thenCompose(connection -> attempt.readServer(connection, node::requestPoll));
         // A server that closes its idle connections fails the first attempt and the hedge alike.
@@ -97,7 +102,7 @@ final class ValkeyRead {
     /** Blocks, and throws if the server refuses a command that every fetch sends. */
     static void checkReadable(ValkeyConnection connection) {
         try {
-            awaitResult(new ValkeyRead(Scope.USER, new long[1]).readServer(connection, () -> {}));
+            awaitResult(new ValkeyRead(Scope.USER, new long[1], false).readServer(connection, () -> {}));
         } catch (TrimfanException e) {
             if (Throwables.getRootCause(e) instanceof RedisCommandExecutionException refusal) {
                 throw new TrimfanException(
@@ -141,7 +146,11 @@ final class ValkeyRead {
 
     private AsyncCommand<byte[], byte[], ?> createCommand(List<Integer> indexes) {
         CommandArgs<byte[], byte[]> arguments = new CommandArgs<>(ByteArrayCodec.INSTANCE);
+        if (serverEvicts) {
+            arguments.add(SCRIPT).add(indexes.size());
+        }
         indexes.forEach(index -> arguments.addKey(keys[index]));
-        return new AsyncCommand<>(new Command<>(CommandType.MGET, new RowsOutput(indexes), arguments));
+        return new AsyncCommand<>(
+                new Command<>(serverEvicts ? CommandType.EVAL : CommandType.MGET, new RowsOutput(indexes), arguments));
     }
 }

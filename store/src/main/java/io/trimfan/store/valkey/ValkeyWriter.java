@@ -6,6 +6,8 @@ import static io.trimfan.store.valkey.ValkeyKeys.encodeText;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.lettuce.core.ScriptOutputType;
+import io.lettuce.core.api.async.RedisScriptingAsyncCommands;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.row.GroupLayout;
@@ -16,11 +18,13 @@ import io.trimfan.store.backend.WriteFence;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /** Commits changes on one connection: it checks the server, applies them, and waits for the replicas. Not thread-safe. */
 record ValkeyWriter(
         ValkeyNode node, LayoutCache layouts, @Nullable AofSyncer aofSyncer) {
+    private static final byte[] REMOVE_FENCE_SCRIPT = LuaScripts.loadScript("remove-fence.lua");
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -46,15 +50,15 @@ record ValkeyWriter(
     }
 
     /** See {@link ValkeyBackend#setFenced}. */
-    boolean setFenced(boolean fenced) {
+    boolean setFenced(boolean fenced, long ownerId) {
         WriteConnection server = connectPrimary();
         ValkeyConnection connection = server.connection();
         ServerInfo info = server.awaitReply(connection.fetchInfo());
         boolean wasFenced = server.awaitReply(server.getCommands().exists(ValkeyKeys.FENCE)) > 0;
         if (fenced) {
-            server.awaitReply(server.getCommands().set(ValkeyKeys.FENCE, encodeText("")));
-        } else {
-            server.awaitReply(server.getCommands().del(ValkeyKeys.FENCE));
+            server.awaitReply(server.getCommands().set(ValkeyKeys.FENCE, encodeText(ownerId)));
+        } else if (!server.awaitReply(removeFence(server.getCommands(), ValkeyKeys.FENCE, ownerId))) {
+            return wasFenced;
         }
         if (!node.isRebuildable() && (fenced || wasFenced)) {
             // A new epoch would reset the count, so this starts it first.
@@ -66,6 +70,12 @@ record ValkeyWriter(
         }
         awaitResult(requestSync(server));
         return wasFenced;
+    }
+
+    /** Returns false if {@code key} stays because it has another owner. */
+    static CompletionStage<Boolean> removeFence(
+            RedisScriptingAsyncCommands<byte[], byte[]> commands, byte[] key, long ownerId) {
+        return commands.eval(REMOVE_FENCE_SCRIPT, ScriptOutputType.BOOLEAN, new byte[][] {key}, encodeText(ownerId));
     }
 
     private CompletableFuture<?> requestSync(WriteConnection server) {

@@ -12,9 +12,9 @@
 -- A writer that finds an entity changed takes its lease, which keeps later commits off the entity until the writer's next
 -- attempt. Otherwise a slow writer would never win against a stream of fast ones.
 --
--- A server may evict only one of an entity's two keys. So there, both have a time to live, which marks each as one of two. That
--- of the row also removes it if its expiry is lost.
-local EXPIRY_MARGIN_MILLIS, NEVER_MILLIS = 1000, '9000000000000000'
+-- A server may evict only one of an entity's two keys. So there, both have a time to live, which marks each as one of two. It
+-- never elapses, because the row's key holds all groups. See read-entities.lua.
+local NEVER_MILLIS = '9000000000000000'
 local evicts = ARGV[3] == 'true'
 
 local function deleteOrphan(key, otherKey)
@@ -56,7 +56,7 @@ for i = 1, (#ARGV - 3) / 5 do
     storeValue(rowKey, oldHeader, row)
     storeValue(metadataKey, oldMetadata, metadata)
     if evicts and row ~= '' and metadata ~= '' then
-      redis.call('PEXPIREAT', rowKey, expiry == '' and NEVER_MILLIS or string.format('%.0f', expiry + EXPIRY_MARGIN_MILLIS))
+      redis.call('PEXPIREAT', rowKey, NEVER_MILLIS)
       redis.call('PEXPIREAT', metadataKey, NEVER_MILLIS)
     end
     if expiry ~= '' then

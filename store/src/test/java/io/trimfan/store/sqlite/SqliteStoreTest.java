@@ -143,6 +143,41 @@ class SqliteStoreTest extends FeatureStoreContract {
     }
 
     @Test
+    void logOfAReplacedFileGoesToItsOwnDatabase() throws Exception {
+        Path file = directory.resolve("live.db");
+        Path movedFile = directory.resolve("moved.db");
+        Path restoredFile = directory.resolve("restored.db");
+        FeatureStore.open("sqlite:" + restoredFile).close();
+        try (FeatureStore live = FeatureStore.open("sqlite:" + file)) {
+            awaitResult(live.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags"))));
+            Files.move(file, movedFile);
+            Files.move(restoredFile, file);
+
+            assertThatThrownBy(() -> FeatureStore.open("sqlite:" + file).close())
+                    .hasMessageContaining("live.db-wal is the log of");
+        }
+
+        assertThat(hasFirstRow(file)).isFalse();
+        assertThat(hasFirstRow(movedFile)).isTrue();
+    }
+
+    @Test
+    void copyOfTheWholeDirectoryKeepsItsLog() throws IOException {
+        writeRow(1, createGroup("tags"));
+        for (String suffix : List.of("", "-wal", "-wal-owner")) {
+            Files.copy(Path.of(getFile() + suffix), directory.resolve("copy.db" + suffix));
+        }
+
+        assertThat(hasFirstRow(directory.resolve("copy.db"))).isTrue();
+    }
+
+    private static boolean hasFirstRow(Path file) {
+        try (FeatureStore reader = FeatureStore.open("sqlite:" + file)) {
+            return awaitResult(reader.fetchRows(CANDIDATE, new long[] {1}))[0] != null;
+        }
+    }
+
+    @Test
     void copyWithARollbackJournalIsOpenedInWalMode() throws SQLException {
         Path copy = directory.resolve("copy.db");
         executeSql("VACUUM INTO '%s'".formatted(copy));

@@ -91,12 +91,13 @@ class ValkeyClusterCopyTest {
     @Test
     void fenceCoversEverySlot() {
         try (ClusterConnection connection = openCluster()) {
-            assertThat(connection.setFenced(true)).isFalse();
+            assertThat(connection.setFenced(true, 1)).isFalse();
             assertThat(connection.getCommands().dbsize()).isEqualTo(16_384);
             assertThat(connection.getCommands().exists(ValkeyKeys.encodeText("trimfan:fence:v1:{379}")))
                     .isOne();
 
-            assertThat(connection.setFenced(false)).isTrue();
+            assertThat(connection.setFenced(false, 2)).isTrue();
+            assertThat(connection.setFenced(false, 1)).isTrue();
             assertThat(connection.getCommands().dbsize()).isZero();
         }
     }

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.node.Credentials;
 import io.trimfan.store.EntityEvent;
+import io.trimfan.store.FeatureStore;
 import io.trimfan.store.FeatureStoreContract;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -37,6 +40,19 @@ class ValkeyEvictionTest extends ValkeySafetyFixture {
         server.runCommand("DEL trimfan:metadata:candidate:1 " + otherKey);
 
         await().atMost(ValkeyServer.TIMEOUT).until(() -> awaitResult(startFetch(1))[0] == null);
+    }
+
+    @Test
+    void unsweptExpiryKeepsTheOtherGroups() {
+        awaitResult(store.writeRows(CANDIDATE, FeatureStoreContract.createWrites(1, 1, createGroup("profile"))));
+        writeEvent(EntityEvent.NO_EVENT_TIME, Map.of("tags", 2L));
+
+        // The fence stops the sweeps.
+        FeatureStore.setFenced(server.getUri() + "?durability=rebuildable", Credentials.NONE, true);
+
+        await().atMost(ValkeyServer.TIMEOUT)
+                .during(Duration.ofSeconds(4))
+                .until(() -> awaitResult(startFetch(1))[0] != null);
     }
 
     @Test

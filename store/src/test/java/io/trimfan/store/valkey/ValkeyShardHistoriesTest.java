@@ -3,6 +3,8 @@ package io.trimfan.store.valkey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
 import io.trimfan.store.backend.StoreUri;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,6 +51,23 @@ class ValkeyShardHistoriesTest {
         assertThat(ShardHistories.selectCompleteCopies(
                         List.of(List.of(old, readCopy(HISTORY + "300 1 floor 300")), witness)))
                 .containsExactly(1, 0);
+    }
+
+    @Test
+    @SuppressWarnings("unchecked")
+    void commitsDuringTheReadAreNotReportedAsLost() {
+        try (ValkeyConnector connector = new ValkeyConnector((StoreUri.Valkey) StoreUri.parse(server.getUri()));
+                ValkeyConnection connection = connector.connectSeed()) {
+            RedisClusterCommands<byte[], byte[]> commands =
+                    Reflection.newProxy(RedisClusterCommands.class, (_, method, arguments) -> {
+                        server.runCommand("HINCRBY trimfan:history:v1:{379} 100 1");
+                        server.runCommand("ZINCRBY trimfan:witness:v1:{1} 1 10125:100");
+                        return method.invoke(connection.getChannel().sync(), arguments);
+                    });
+
+            assertThat(ShardHistories.selectCompleteCopies(List.of(List.of(ShardHistories.readFrom(commands)))))
+                    .containsExactly(0);
+        }
     }
 
     private ShardHistories readCopy(String command) throws IOException {

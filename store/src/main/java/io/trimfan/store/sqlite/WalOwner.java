@@ -1,0 +1,72 @@
+package io.trimfan.store.sqlite;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/**
+ * Records which database a write-ahead log belongs to, because SQLite applies it to any file of that name. The record has
+ * the inode numbers of both, so it does not apply to a copy of the whole directory.
+ */
+final class WalOwner {
+    private WalOwner() {}
+
+    /** Call before the first connection to {@code file}. */
+    static void checkOwner(Path file) throws IOException {
+        deleteStaleRecord(file);
+        try {
+            String record = Files.readString(getRecordFile(file));
+            if (record.startsWith(readInode(getWalFile(file)) + " ")
+                    && !record.equals(createRecord(file))
+                    && Files.size(file) > 0) {
+                throw new IOException(
+                        ("%1$s-wal is the log of a database that this file has replaced. Stop the processes that use"
+                                        + " the store. Then put that database back, or delete %1$s-wal and %1$s-shm"
+                                        + " to discard its last writes")
+                                .formatted(file.toRealPath()));
+            }
+        } catch (NoSuchFileException _) {
+            // The store is new or closed, or an earlier release has opened it.
+        }
+    }
+
+    /** A connection must have {@code file} open. */
+    static void recordOwner(Path file) throws IOException {
+        String record = createRecord(file);
+        try {
+            if (Files.readString(getRecordFile(file)).equals(record)) {
+                return;
+            }
+            // It may belong to another user.
+            Files.delete(getRecordFile(file));
+        } catch (NoSuchFileException _) {
+            // This is the log's first process.
+        }
+        Files.writeString(getRecordFile(file), record);
+    }
+
+    /** The next log may reuse the inode number of a deleted one. */
+    static void deleteStaleRecord(Path file) throws IOException {
+        if (Files.exists(file) && Files.notExists(getWalFile(file))) {
+            Files.deleteIfExists(getRecordFile(file));
+        }
+    }
+
+    private static String createRecord(Path file) throws IOException {
+        return readInode(getWalFile(file)) + " " + readInode(file);
+    }
+
+    /** Unlike a file key, this has no device number, which can change with each mount. */
+    private static Object readInode(Path path) throws IOException {
+        return Files.getAttribute(path, "unix:ino");
+    }
+
+    private static Path getWalFile(Path file) throws IOException {
+        return Path.of(file.toRealPath() + "-wal");
+    }
+
+    private static Path getRecordFile(Path file) throws IOException {
+        return Path.of(file.toRealPath() + "-wal-owner");
+    }
+}
