@@ -21,3 +21,6 @@ Raising `jute.maxbuffer` was rejected: it moves the limit, and neither an existi
 
 **Cost.** The backup format is unchanged. There is one new znode, `/trimfan/restore`, which earlier releases ignore. Models enter a new epoch some
 milliseconds apart.
+
+**Concurrent uploads.** By a reading of the code, they could together exceed the registry's 512 MiB, and a backup of that would not restore. An upload now checks the limit
+again after it has created its znode, whose name has its size (`BlobCapacityTest`). That costs one read, and near the limit both of two uploads may be refused.

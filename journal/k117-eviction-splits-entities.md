@@ -16,3 +16,5 @@ A first version also required `maxmemory`, and failed the tester's script, which
 
 **Cost.** On such a server, an expired group that no root removes within a second takes its entity's other groups with it. Rows from before the fix or
 the policy have no mark until they are written again.
+
+The row's time to live [no longer elapses](k165-expiry-deletes-other-groups.md).

@@ -8,6 +8,7 @@ their expiry.
 **Fix.** `EntitySizes` measures the entities first, and a pipeline takes at most 16 MiB. Each attempt now also advances its commit time, which had stayed at
 that of the first.
 
-**Test.** `ValkeyStandaloneSafetyTest.scanOfLargeRowsAfterSmallOnesHasSmallPages` covers the measurement, and only the tester's script the heap.
+**Test.** `ValkeyStandaloneSafetyTest.scanOfLargeRowsAfterSmallOnesHasSmallPages` covers the scan, and
+`smallWriteToLargeRowsReadsThemInBoundedPipelines` the writer.
 
 **Cost.** A round trip for each pipeline of over 8 entities.

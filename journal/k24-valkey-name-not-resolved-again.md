@@ -11,8 +11,11 @@ nodes and peers already call the JDK for each connection. Lettuce's `SocketAddre
 connects.
 
 A root that could not reach the new primary also kept reading the old one. It now stops after 6 s without a new connection, if that server lacks a
-known replica, as it does after a promotion. Its cached rows last 30 s from then, so with both faults a row can be about 36 s stale.
+known replica, as it does after a promotion. At first its cached rows lasted 30 s from then, so a row could be 36 s stale. Now each poll checks the address while a
+replica is missing, and reads and the change feed count as current only until 0.9 s after the last check that succeeded.
 
 **Test.** `ValkeyHostNameTest`, and `ValkeyStandaloneSafetyTest.storeLeavesReplacedPrimaryEvenIfItCannotReachTheNewOne`.
 
-**Cost.** A lookup per new connection, cached for 1 s. An outage of DNS stops the reads while a replica is down too.
+`replacedPrimaryProvesNoRowWhileItsAddressIsUnreachable` covers the feed; the age of a read has no test.
+
+**Cost.** One more command per poll, and two connections a second while a replica is down. A lookup per new connection, cached for 1 s. An outage of DNS stops the reads while a replica is down too.

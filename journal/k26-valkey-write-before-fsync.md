@@ -18,3 +18,6 @@ to each write, and rest on the server's timers.
 `writeDirectlyAfterFlushIsNotAcknowledged`. `laterAofRewriteDelaysNoWrite` guards availability.
 
 **Cost.** Servers with `everysec`, and users without `+config|get`, take no writes until they are reconfigured. Each commit pipelines two more commands.
+
+**Reads after `FLUSHALL`.** Until the next poll, up to 0.5 s later, reads found no rows, so roots used cold-start rows. A read of a durable store that misses a row now sends an
+`HEXISTS` of the latest epoch in the history, and fails without it (`ValkeyStandaloneSafetyTest.readDirectlyAfterFlushFails`). That costs such a read a second round trip. A first version sent the command with every read, and failed `fetchesFromPausedServerAreBounded`.

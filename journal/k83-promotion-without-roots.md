@@ -10,3 +10,6 @@
 
 **Cost.** A cluster without roots needs `--force`. The figures are still only in the roots' memory, so after a restart of every root the verdict is
 `inconclusive` again.
+
+**Open.** `CanaryCommandsTest.failedCanaryIsNotPromotedAfterEveryRootRestarts` shows that, and is expected to fail. No fix was built. It needs the verdict in the registry, or
+the start of each root's figures in its report.

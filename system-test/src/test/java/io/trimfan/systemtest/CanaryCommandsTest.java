@@ -1,5 +1,6 @@
 package io.trimfan.systemtest;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -104,6 +105,21 @@ class CanaryCommandsTest {
         cluster.tryCommand("rollout", "promote", "click").assertFailure("'fail'", "unscored_share", "--force");
         assertThat(cluster.runCommand("rollout", "promote", "click", "--force").stdout())
                 .contains("version not-backfilled");
+    }
+
+    @Test
+    @ExpectedToFail("K83: only the roots' memory holds the figures of a verdict")
+    void failedCanaryIsNotPromotedAfterEveryRootRestarts() {
+        startCanary("not-backfilled", "--percent=50");
+        waitForVerdict("fail");
+
+        for (String root : ROOTS) {
+            cluster.getProcesses().stopNode(root);
+            cluster.getProcesses().restartNode(root);
+        }
+        await().atMost(TestCluster.TIMEOUT).until(() -> cluster.tryCommand("rollout", "analyze", "click", "--json").parseJson().path("warnings").isEmpty());
+
+        cluster.tryCommand("rollout", "promote", "click").assertFailure("--force");
     }
 
     @Test

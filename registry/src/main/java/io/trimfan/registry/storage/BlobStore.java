@@ -85,13 +85,21 @@ public final class BlobStore {
         checkSize("content", content.length, MAX_CONTENT_SIZE);
         byte[] stored = RecordCodec.compressContent(content);
         checkSize("compressed content", stored.length, MAX_STORED_SIZE);
-        checkCapacity(stored.length);
         String id = UUID.randomUUID() + "_" + stored.length;
+        checkCapacity(id);
         // A creation that fails because the znode exists is the retry of one that succeeded.
         session.runOperation(znodes -> znodes.tryOperations(List.of(
                 znodes.prepareCreate(toPath(id), new byte[0], CreateMode.PERSISTENT),
                 znodes.prepareCreate(toPath(id, UPLOAD_MARKER), new byte[0], CreateMode.EPHEMERAL))));
         int chunkCount = Math.ceilDiv(stored.length, CHUNK_SIZE);
+        Upload upload = new Upload(new Blob(id, chunkCount, computeSha256(content)));
+        try {
+            // The ID reserves the size, so of concurrent uploads, at least the last sees all others.
+            checkCapacity(id);
+        } catch (TrimfanException e) {
+            upload.close();
+            throw e;
+        }
         for (int index = 0; index < chunkCount; index++) {
             String path = toPath(id, index);
             byte[] chunk =
@@ -99,7 +107,7 @@ public final class BlobStore {
             session.runOperation(
                     znodes -> znodes.tryOperations(List.of(znodes.prepareCreate(path, chunk, CreateMode.PERSISTENT))));
         }
-        return new Upload(new Blob(id, chunkCount, computeSha256(content)));
+        return upload;
     }
 
     /** Returns the IDs of the blobs that are not being uploaded. */
@@ -142,10 +150,12 @@ public final class BlobStore {
         return content;
     }
 
-    private void checkCapacity(int addedSize) {
+    private void checkCapacity(String addedId) {
+        long addedSize = getStoredSize(addedId);
         long usedSize = session.runOperation(znodes -> {
             Transaction.initializeCluster(znodes);
             return znodes.listChildren(RegistryPaths.BLOBS).stream()
+                    .filter(id -> !id.equals(addedId))
                     .mapToLong(BlobStore::getStoredSize)
                     .sum();
         });

@@ -33,6 +33,10 @@ public interface StoreBackend extends AutoCloseable {
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded, ExpiryFilter expiryFilter) {
+        public EncodedRows withAgeNanos(long newAgeNanos) {
+            return new EncodedRows(rows, newAgeNanos, superseded, expiryFilter);
+        }
+
         /** {@code timeMillis} is the store's time at the start of the fetch, or later. */
         public static EncodedRows ofCurrent(byte[] @Nullable [] rows, byte[] @Nullable [] metadata, long timeMillis) {
             return new EncodedRows(

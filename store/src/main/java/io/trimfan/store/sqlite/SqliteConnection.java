@@ -95,8 +95,16 @@ final class SqliteConnection implements AutoCloseable {
                     version,
                     SCHEMA_VERSION);
         }
-        // A copy by VACUUM INTO has the schema, but a rollback journal.
-        enableWal();
+        try {
+            // A copy by VACUUM INTO has the schema, but a rollback journal, with which a read-only one can still be
+            // read.
+            enableWal();
+        } catch (SQLException e) {
+            if (e.getErrorCode() != SQLiteErrorCode.SQLITE_READONLY.code) {
+                throw e;
+            }
+            discardStatements();
+        }
         // A process that does not know these tables still reads every row, so they need no new schema version.
         for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
             String table = getMetadataTable(scope);

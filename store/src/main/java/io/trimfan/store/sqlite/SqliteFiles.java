@@ -18,7 +18,10 @@ record SqliteFiles(Map<Path, Object> fileKeysByPath) {
     static SqliteFiles identify(Path file) throws IOException {
         Map<Path, Object> fileKeysByPath = new HashMap<>();
         for (Path path : List.of(file, Path.of(file.toRealPath() + "-wal"), Path.of(file.toRealPath() + "-shm"))) {
-            fileKeysByPath.put(path, readFileKey(path));
+            // A read-only database may have no log.
+            if (path.equals(file) || Files.exists(path)) {
+                fileKeysByPath.put(path, readFileKey(path));
+            }
         }
         return new SqliteFiles(fileKeysByPath);
     }

@@ -33,6 +33,9 @@ final class WalOwner {
 
     /** A connection must have {@code file} open. */
     static void recordOwner(Path file) throws IOException {
+        if (Files.notExists(getWalFile(file)) || !isDirectoryWritable(file)) {
+            return;
+        }
         String record = createRecord(file);
         try {
             if (Files.readString(getRecordFile(file)).equals(record)) {
@@ -48,9 +51,13 @@ final class WalOwner {
 
     /** The next log may reuse the inode number of a deleted one. */
     static void deleteStaleRecord(Path file) throws IOException {
-        if (Files.exists(file) && Files.notExists(getWalFile(file))) {
+        if (Files.exists(file) && Files.notExists(getWalFile(file)) && isDirectoryWritable(file)) {
             Files.deleteIfExists(getRecordFile(file));
         }
+    }
+
+    private static boolean isDirectoryWritable(Path file) throws IOException {
+        return Files.isWritable(file.toRealPath().resolveSibling("."));
     }
 
     private static String createRecord(Path file) throws IOException {

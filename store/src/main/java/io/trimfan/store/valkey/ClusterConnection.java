@@ -93,6 +93,9 @@ public final class ClusterConnection implements AutoCloseable {
                                 ? commands.set(key, encodeText(ownerId))
                                 : ValkeyWriter.removeFence(commands, key, ownerId))
                         .toCompletableFuture())));
+        // A fence of another owner is still there.
+        awaitResult(LayoutsFence.setFenced(
+                commands, awaitResult(commands.exists(encodeText(FENCE_KEY_FORMAT.formatted(0)))) > 0));
         return wasFenced;
     }
 

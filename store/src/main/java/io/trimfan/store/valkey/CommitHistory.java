@@ -68,6 +68,12 @@ final class CommitHistory {
         return !commitCountsByEpoch.isEmpty() && commitCountsByEpoch.lastKey() == epoch;
     }
 
+    /** Returns the latest epoch if the server's history must have it, and otherwise 0. */
+    synchronized long getRequiredEpoch() {
+        var latest = commitCountsByEpoch.lastEntry();
+        return latest != null && latest.getValue() > 0 ? latest.getKey() : 0;
+    }
+
     private synchronized Map<Long, Long> copyCommitCounts() {
         return new TreeMap<>(commitCountsByEpoch);
     }

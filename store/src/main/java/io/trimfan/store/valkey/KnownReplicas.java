@@ -35,6 +35,17 @@ final class KnownReplicas {
                 .thenApply(addresses -> Lists.transform(addresses, address -> new String(address, US_ASCII)));
     }
 
+    /** Whether a recorded replica is not connected to {@code primary}. Unlike {@link #recordReplicas}, it writes nothing. */
+    static CompletionStage<Boolean> isReplicaMissing(ValkeyConnection connection, ServerInfo primary) {
+        return connection
+                .getCommands()
+                .hkeys(ValkeyKeys.REPLICAS)
+                .thenApply(fields -> fields.stream()
+                        .map(field -> new String(field, US_ASCII))
+                        .anyMatch(field -> !field.equals("promotion")
+                                && !primary.listReplicas().contains(field)));
+    }
+
     /** Keeps only the replicas that are online. */
     static CompletionStage<?> forgetReplicas(ValkeyConnection connection) {
         return connection

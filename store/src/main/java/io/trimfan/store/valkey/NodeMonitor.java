@@ -30,6 +30,9 @@ final class NodeMonitor implements AutoCloseable {
     private static final Duration ADDRESS_CHECK_INTERVAL = Duration.ofSeconds(2);
     private static final Duration ADDRESS_CHECK_TIMEOUT = Duration.ofSeconds(6);
 
+    /** Exceeds the time between two polls. A root caches a row for 29 s more, which must total under 30 s. */
+    private static final Duration ADDRESS_CHECK_LIFETIME = Duration.ofMillis(900);
+
     /**
      * The result of a poll that began at {@code requestNanos}.
      *
@@ -57,6 +60,7 @@ final class NodeMonitor implements AutoCloseable {
     private final Semaphore pollRequests = new Semaphore(0);
     private volatile Proof proof = createFailure("the feature store has not answered yet", System.nanoTime());
     private volatile long addressConfirmedNanos = System.nanoTime();
+    private volatile boolean isReplicaMissing;
     private volatile boolean polled;
     private volatile boolean closed;
 
@@ -67,7 +71,7 @@ final class NodeMonitor implements AutoCloseable {
     private @Nullable Lineage lineage;
     private long generation;
     private long commandCount;
-    private long addressCheckNanos = System.nanoTime();
+    private long addressCheckNanos = addressConfirmedNanos;
 
     NodeMonitor(ValkeyNode node) {
         this.node = node;
@@ -185,13 +189,16 @@ final class NodeMonitor implements AutoCloseable {
             node.disconnectControl();
         }
         // A proxy or a DNS name moves to a new primary without closing the old one's connections, or demoting it.
-        if (hasElapsed(addressCheckNanos, ADDRESS_CHECK_INTERVAL)) {
-            addressCheckNanos = System.nanoTime();
+        // Unless the last check is still pending, a missing replica calls for one in every poll.
+        if (hasElapsed(addressCheckNanos, ADDRESS_CHECK_INTERVAL)
+                || (isReplicaMissing && addressConfirmedNanos == addressCheckNanos)) {
+            long startNanos = System.nanoTime();
+            addressCheckNanos = startNanos;
             var _ = node.getConnector()
                     .openConnection(node.getAddress(), Timeouts.READ)
                     .thenAccept(probe -> {
                         probe.close();
-                        addressConfirmedNanos = System.nanoTime();
+                        addressConfirmedNanos = startNanos;
                         if (probe.getInitialInfo().isPrimary()
                                 && !probe.getRunId().equals(connection.getRunId())) {
                             connection.close();
@@ -219,7 +226,8 @@ final class NodeMonitor implements AutoCloseable {
             // A replica may disconnect again before the next write.
             var _ = KnownReplicas.recordReplicas(connection, info);
         }
-        if (mayHaveBeenReplaced(connection, info)) {
+        isReplicaMissing = !node.isRebuildable() && awaitResult(KnownReplicas.isReplicaMissing(connection, info));
+        if (isReplicaMissing && hasElapsed(addressConfirmedNanos, ADDRESS_CHECK_TIMEOUT)) {
             lineage = null;
             String problem = "lacks a replica, and its address takes no new connection, so it may have been replaced";
             return new Proof(Status.UNPROVEN, describeServer(problem), info, 0, requestNanos);
@@ -235,11 +243,12 @@ final class NodeMonitor implements AutoCloseable {
         return new Proof(Status.PROVEN, "", info, generation, requestNanos);
     }
 
-    /** The address may have moved to a promoted replica that this process cannot reach. */
-    private boolean mayHaveBeenReplaced(ValkeyConnection connection, ServerInfo info) {
-        return !node.isRebuildable()
-                && hasElapsed(addressConfirmedNanos, ADDRESS_CHECK_TIMEOUT)
-                && !info.listReplicas().containsAll(awaitResult(KnownReplicas.recordReplicas(connection, info)));
+    /**
+     * Returns for how long before {@code timeNanos} the server may have lacked writes, because its address may have moved to a
+     * promoted replica that this process cannot reach.
+     */
+    long getUnconfirmedNanos(long timeNanos) {
+        return isReplicaMissing ? Math.max(0, timeNanos - addressConfirmedNanos - ADDRESS_CHECK_LIFETIME.toNanos()) : 0;
     }
 
     private void updateProof(Proof next) {

@@ -12,7 +12,10 @@ record ValkeyFeedSource(ValkeyNode node) implements FeedSource {
     public @Nullable Authority findAuthority() {
         ShardState state = node.getState();
         return state.status() == ShardState.Status.PROVEN
-                ? new Authority(state.runId(), state.generation(), state.provenNanos())
+                ? new Authority(
+                        state.runId(),
+                        state.generation(),
+                        state.provenNanos() - node.getMonitor().getUnconfirmedNanos(state.provenNanos()))
                 : null;
     }
 

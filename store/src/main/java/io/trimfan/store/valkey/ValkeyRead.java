@@ -21,6 +21,7 @@ import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.valkey.ValkeyNode.Purpose;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,6 +39,7 @@ final class ValkeyRead {
     private static final byte[] SCRIPT = LuaScripts.loadScript("read-entities.lua");
 
     private final boolean serverEvicts;
+    private final long requiredEpoch;
     private final byte[][] keys;
     private final byte[][] rows;
     private final byte[][] metadata;
@@ -77,7 +79,8 @@ final class ValkeyRead {
         public void set(long value) {}
     }
 
-    private ValkeyRead(Scope scope, long[] ids, boolean serverEvicts) {
+    private ValkeyRead(Scope scope, long[] ids, boolean serverEvicts, long requiredEpoch) {
+        this.requiredEpoch = requiredEpoch;
         this.serverEvicts = serverEvicts;
         keys = ValkeyKeys.encodeEntityKeys(EntityKey.listKeys(scope, ids));
         rows = new byte[ids.length][];
@@ -87,7 +90,11 @@ final class ValkeyRead {
     static CompletableFuture<EncodedRows> readRows(
             ValkeyNode node, Purpose purpose, Scope scope, long[] ids, long timeMillis) {
         ValkeyRead attempt = new ValkeyRead(
-                scope, ids, node.isRebuildable() && node.getMonitor().mayEvictKeys());
+                scope,
+                ids,
+                node.isRebuildable() && node.getMonitor().mayEvictKeys(),
+                node.getHistory().getRequiredEpoch());
+        long startNanos = System.nanoTime();
         Supplier<CompletableFuture<Void>> read = () -> node.getProvenConnection(purpose)
                 .thenCompose(connection -> attempt.readServer(connection, node::requestPoll));
         // A server that closes its idle connections fails the first attempt and the hedge alike.
@@ -96,13 +103,14 @@ final class ValkeyRead {
                 : read.get()
                         .exceptionallyCompose(failure ->
                                 ValkeyConnection.isConnectionLoss(failure) ? read.get() : failedFuture(failure));
-        return result.thenApply(_ -> EncodedRows.ofCurrent(attempt.rows, attempt.metadata, timeMillis));
+        return result.thenApply(_ -> EncodedRows.ofCurrent(attempt.rows, attempt.metadata, timeMillis)
+                .withAgeNanos(node.getMonitor().getUnconfirmedNanos(startNanos)));
     }
 
     /** Blocks, and throws if the server refuses a command that every fetch sends. */
     static void checkReadable(ValkeyConnection connection) {
         try {
-            awaitResult(new ValkeyRead(Scope.USER, new long[1], false).readServer(connection, () -> {}));
+            awaitResult(new ValkeyRead(Scope.USER, new long[1], false, 0).readServer(connection, () -> {}));
         } catch (TrimfanException e) {
             if (Throwables.getRootCause(e) instanceof RedisCommandExecutionException refusal) {
                 throw new TrimfanException(
@@ -116,22 +124,47 @@ final class ValkeyRead {
     }
 
     /** A demoted primary still answers reads, so each read asks for its role. */
-    private CompletableFuture<Void> readServer(ValkeyConnection connection, Runnable demotionListener) {
+    private CompletableFuture<Void> readServer(ValkeyConnection connection, Runnable pollRequester) {
         List<Integer> indexes = IntStream.range(0, keys.length).boxed().toList();
         List<AsyncCommand<byte[], byte[], ?>> commands = new ArrayList<>();
         Lists.partition(indexes, KEYS_PER_MGET).forEach(partition -> commands.add(createCommand(partition)));
         var role = new AsyncCommand<>(new Command<>(CommandType.HELLO, new PrimaryRoleOutput()));
         commands.add(role);
         connection.getChannel().dispatch(commands);
-        return connection.closeOnLoss(combineReplies(commands)).thenRun(() -> {
-            if (!role.resultNow()) {
-                demotionListener.run();
-                throw new TrimfanException(
-                        Code.UNAVAILABLE,
-                        "the feature store's server %s has become a replica",
-                        connection.getAddress());
-            }
-        });
+        return connection
+                .closeOnLoss(combineReplies(commands))
+                .thenRun(() -> {
+                    if (!role.resultNow()) {
+                        pollRequester.run();
+                        throw new TrimfanException(
+                                Code.UNAVAILABLE,
+                                "the feature store's server %s has become a replica",
+                                connection.getAddress());
+                    }
+                })
+                .thenCompose(_ -> checkNotFlushed(connection, pollRequester));
+    }
+
+    /** Until the next poll, only the history tells an unwritten entity from one that FLUSHALL has removed. */
+    private CompletableFuture<Void> checkNotFlushed(ValkeyConnection connection, Runnable pollRequester) {
+        if (requiredEpoch == 0 || !Arrays.asList(rows).contains(null)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return connection
+                .closeOnLoss(connection
+                        .getCommands()
+                        .hexists(ValkeyKeys.HISTORY, ValkeyKeys.encodeText(requiredEpoch))
+                        .toCompletableFuture())
+                .thenAccept(hasEpoch -> {
+                    if (!hasEpoch) {
+                        pollRequester.run();
+                        throw new TrimfanException(
+                                Code.UNAVAILABLE,
+                                "the feature store's server %s lacks acknowledged writes of epoch %d",
+                                connection.getAddress(),
+                                requiredEpoch);
+                    }
+                });
     }
 
     private CompletableFuture<Void> combineReplies(List<AsyncCommand<byte[], byte[], ?>> commands) {

@@ -105,8 +105,9 @@ public final class ValkeyScan implements StoreScan {
     public List<GroupLayout> readLayouts() {
         try {
             return scanKeys(new String(ValkeyKeys.LAYOUTS, US_ASCII))
-                    .flatMap(key -> commands.hvals(key).stream())
-                    .map(GroupLayout::parse)
+                    .flatMap(key -> commands.hgetall(key).entrySet().stream())
+                    .filter(field -> !LayoutsFence.isFenceField(field.getKey()))
+                    .map(field -> GroupLayout.parse(field.getValue()))
                     .distinct()
                     .toList();
         } catch (RedisException e) {

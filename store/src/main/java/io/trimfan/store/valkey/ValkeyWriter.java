@@ -60,6 +60,7 @@ record ValkeyWriter(
         } else if (!server.awaitReply(removeFence(server.getCommands(), ValkeyKeys.FENCE, ownerId))) {
             return wasFenced;
         }
+        server.awaitReply(LayoutsFence.setFenced(server.getCommands(), fenced));
         if (!node.isRebuildable() && (fenced || wasFenced)) {
             // A new epoch would reset the count, so this starts it first.
             server.awaitReply(CommitHistory.recordCommit(connection, info, 0, 0));

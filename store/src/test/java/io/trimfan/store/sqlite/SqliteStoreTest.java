@@ -188,6 +188,19 @@ class SqliteStoreTest extends FeatureStoreContract {
     }
 
     @Test
+    void readOnlyCopyWithARollbackJournalIsRead() throws Exception {
+        writeRow(1, createGroup("tags"));
+        Path copy = directory.resolve("copy.db");
+        executeSql("VACUUM INTO '%s'".formatted(copy));
+        // Unlike file permissions, a write version above 2 makes the database read-only for root too.
+        byte[] content = Files.readAllBytes(copy);
+        content[18] = 3;
+        Files.write(copy, content);
+
+        assertThat(hasFirstRow(copy)).isTrue();
+    }
+
+    @Test
     void fenceStopsAWriterThatDoesNotKnowIt() {
         FeatureStore.setFenced(uri, Credentials.NONE, true);
 

@@ -92,7 +92,8 @@ class ValkeyClusterCopyTest {
     void fenceCoversEverySlot() {
         try (ClusterConnection connection = openCluster()) {
             assertThat(connection.setFenced(true, 1)).isFalse();
-            assertThat(connection.getCommands().dbsize()).isEqualTo(16_384);
+            assertThat(connection.getCommands().hlen(ValkeyKeys.LAYOUTS)).isOne();
+            assertThat(connection.getCommands().dbsize()).isEqualTo(16_384 + 1);
             assertThat(connection.getCommands().exists(ValkeyKeys.encodeText("trimfan:fence:v1:{379}")))
                     .isOne();
 

@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.node.Credentials;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.FeatureStoreContract;
+import io.trimfan.store.RecordingListener;
 import io.trimfan.store.StallingProxy;
 import io.trimfan.store.backend.ShardState.Status;
 import io.trimfan.store.backend.StoreScan;
@@ -210,6 +212,19 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     }
 
     @Test
+    void smallWriteToLargeRowsReadsThemInBoundedPipelines() throws IOException {
+        for (String group : List.of("a", "b")) {
+            awaitResult(store.writeRows(CANDIDATE, createWrites(0, 40, createGroup(group, new long[1 << 16]))));
+        }
+        primary.runOkCommand("CONFIG RESETSTAT");
+
+        awaitResult(store.writeRows(CANDIDATE, createWrites(0, 40, createGroup("tags"))));
+
+        // One MGET could name all 40 rows of 1 MiB, but a pipeline takes at most 16 MiB.
+        assertThat(primary.runCommand("INFO commandstats")).containsPattern("cmdstat_mget:calls=([3-9]|\\d{2,}),");
+    }
+
+    @Test
     void forgottenReplicaIsNotWaitedFor() throws IOException {
         startReplica();
         writeRow(1);
@@ -281,6 +296,51 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
 
         await().atMost(ValkeyServer.TIMEOUT)
                 .untilAsserted(() -> assertFailure(startFetch(1), Code.UNAVAILABLE, "feature store"));
+    }
+
+    @Test
+    void replacedPrimaryProvesNoRowWhileItsAddressIsUnreachable() throws IOException {
+        startReplica();
+        RecordingListener listener = new RecordingListener(1);
+        try (StallingProxy address = new StallingProxy(primary.getPort(), "no such command")) {
+            reopenStore("valkey://127.0.0.1:" + address.getPort());
+            store.subscribe(listener);
+            writeRow(1);
+            listener.awaitProof(1);
+            replica.runOkCommand("REPLICAOF NO ONE");
+            await().atMost(ValkeyServer.TIMEOUT)
+                    .until(() -> primary.runCommand("INFO replication").contains("connected_slaves:0"));
+        }
+        long limitNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+
+        await().atMost(ValkeyServer.TIMEOUT)
+                .untilAsserted(() -> assertFailure(startFetch(1), Code.UNAVAILABLE, "may have been replaced"));
+
+        assertThat(listener.isCovered(1, limitNanos, limitNanos + 1)).isFalse();
+    }
+
+    @Test
+    void readDirectlyAfterFlushFails() throws IOException {
+        writeRow(1);
+
+        primary.runOkCommand("FLUSHALL");
+
+        assertRegressed(1);
+    }
+
+    @Test
+    void fenceIsAnInvalidLayoutIdForOldWritersOnly() throws IOException {
+        FeatureStore.setFenced(primary.getUri(), Credentials.NONE, true);
+        reopenStore(primary.getUri());
+
+        assertThat(primary.runCommand("HEXISTS trimfan:layouts fenced-by-features-copy"))
+                .startsWith(":1");
+        try (StoreScan scan = store.openScan()) {
+            assertThat(scan.readLayouts()).isEmpty();
+        }
+
+        FeatureStore.setFenced(primary.getUri(), Credentials.NONE, false);
+        assertThat(primary.runCommand("HLEN trimfan:layouts")).startsWith(":0");
     }
 
     @Test
