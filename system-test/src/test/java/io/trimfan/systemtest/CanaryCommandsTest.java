@@ -1,6 +1,5 @@
 package io.trimfan.systemtest;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Canaries on a cluster with two roots and two leaves. */
 class CanaryCommandsTest {
@@ -117,7 +117,11 @@ class CanaryCommandsTest {
             cluster.getProcesses().stopNode(root);
             cluster.getProcesses().restartNode(root);
         }
-        await().atMost(TestCluster.TIMEOUT).until(() -> cluster.tryCommand("rollout", "analyze", "click", "--json").parseJson().path("warnings").isEmpty());
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> cluster.tryCommand("rollout", "analyze", "click", "--json")
+                        .parseJson()
+                        .path("warnings")
+                        .isEmpty());
 
         cluster.tryCommand("rollout", "promote", "click").assertFailure("--force");
     }

@@ -91,7 +91,7 @@ public final class ClusterConnection implements AutoCloseable {
         awaitResult(StoreFutures.combineAll(keysBySlot.values().stream()
                 .map(key -> (fenced
                                 ? commands.set(key, encodeText(ownerId))
-                                : ValkeyWriter.removeFence(commands, key, ownerId))
+                                : ValkeyWriter.removeFence(commands, ownerId, key))
                         .toCompletableFuture())));
         // A fence of another owner is still there.
         awaitResult(LayoutsFence.setFenced(

@@ -24,6 +24,9 @@ final class ValkeyKeys {
     /** A sorted set of row keys by expiry time. */
     static final byte[] EXPIRIES = encodeText("trimfan:expiries:v1");
 
+    /** Holds {@link #EXPIRIES} while the store is fenced; see set-fence.lua. */
+    static final byte[] FENCED_EXPIRIES = encodeText("trimfan:fenced-expiries:v1");
+
     static final String HISTORY_PREFIX = "trimfan:history:v1:";
 
     /** A hash of commit counts; see record-commit.lua. */

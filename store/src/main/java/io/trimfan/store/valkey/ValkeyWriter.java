@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits changes on one connection: it checks the server, applies them, and waits for the replicas. Not thread-safe. */
 record ValkeyWriter(
         ValkeyNode node, LayoutCache layouts, @Nullable AofSyncer aofSyncer) {
+    private static final byte[] SET_FENCE_SCRIPT = LuaScripts.loadScript("set-fence.lua");
     private static final byte[] REMOVE_FENCE_SCRIPT = LuaScripts.loadScript("remove-fence.lua");
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
@@ -55,9 +56,11 @@ record ValkeyWriter(
         ValkeyConnection connection = server.connection();
         ServerInfo info = server.awaitReply(connection.fetchInfo());
         boolean wasFenced = server.awaitReply(server.getCommands().exists(ValkeyKeys.FENCE)) > 0;
+        byte[][] keys = {ValkeyKeys.FENCE, ValkeyKeys.EXPIRIES, ValkeyKeys.FENCED_EXPIRIES};
         if (fenced) {
-            server.awaitReply(server.getCommands().set(ValkeyKeys.FENCE, encodeText(ownerId)));
-        } else if (!server.awaitReply(removeFence(server.getCommands(), ValkeyKeys.FENCE, ownerId))) {
+            server.awaitReply(
+                    server.getCommands().eval(SET_FENCE_SCRIPT, ScriptOutputType.STATUS, keys, encodeText(ownerId)));
+        } else if (!server.awaitReply(removeFence(server.getCommands(), ownerId, keys))) {
             return wasFenced;
         }
         server.awaitReply(LayoutsFence.setFenced(server.getCommands(), fenced));
@@ -73,10 +76,10 @@ record ValkeyWriter(
         return wasFenced;
     }
 
-    /** Returns false if {@code key} stays because it has another owner. */
+    /** Returns false if the fence stays because it has another owner. */
     static CompletionStage<Boolean> removeFence(
-            RedisScriptingAsyncCommands<byte[], byte[]> commands, byte[] key, long ownerId) {
-        return commands.eval(REMOVE_FENCE_SCRIPT, ScriptOutputType.BOOLEAN, new byte[][] {key}, encodeText(ownerId));
+            RedisScriptingAsyncCommands<byte[], byte[]> commands, long ownerId, byte[]... keys) {
+        return commands.eval(REMOVE_FENCE_SCRIPT, ScriptOutputType.BOOLEAN, keys, encodeText(ownerId));
     }
 
     private CompletableFuture<?> requestSync(WriteConnection server) {

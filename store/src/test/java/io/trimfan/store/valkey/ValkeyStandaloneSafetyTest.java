@@ -344,6 +344,19 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     }
 
     @Test
+    void fenceBlocksTheExpiriesThatOldWritersUpdateAndKeepsThem() throws IOException {
+        primary.runCommand("ZADD trimfan:expiries:v1 9000000000000000 trimfan:candidate:1");
+
+        FeatureStore.setFenced(primary.getUri(), Credentials.NONE, true, 1);
+        FeatureStore.setFenced(primary.getUri(), Credentials.NONE, true, 2);
+        assertThat(primary.runCommand("ZREM trimfan:expiries:v1 trimfan:candidate:2"))
+                .startsWith("-WRONGTYPE");
+
+        FeatureStore.setFenced(primary.getUri(), Credentials.NONE, false);
+        assertThat(primary.runCommand("ZCARD trimfan:expiries:v1")).isEqualTo(":1");
+    }
+
+    @Test
     void closingIdleConnectionsFailsNoOperation() throws IOException {
         for (int round = 0; round < 100; round++) {
             long revision = writeRow(1);
