@@ -2,6 +2,7 @@ package io.trimfan.core.snapshot;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -94,15 +95,30 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
         return new FetchedRows(ids, unifiedRows, unifiedFailures);
     }
 
-    /** Returns a copy with those rows of {@code loaded} at {@code indexes} that have values and the same revision. */
+    /**
+     * Returns a copy with those rows of {@code loaded} at {@code indexes} that have values and the same revision. Every signature
+     * selects the same candidates as before, because a fan-out keeps the keys and indexes of its earlier frames.
+     */
     public FetchedRows mergeValues(int[] indexes, FetchedRows loaded) {
         @Nullable Row[] merged = rows.clone();
         for (int position = 0; position < indexes.length; position++) {
-            if (loaded.getRevision(position) == getRevision(indexes[position]) && loaded.hasValues(position)) {
-                merged[indexes[position]] = loaded.rows[position];
+            Row earlier = rows[indexes[position]];
+            Row row = loaded.rows[position];
+            if (earlier != null && row != null && row.hasValues() && row.getRevision() == earlier.getRevision()) {
+                Row withStaleGroups = row.advanceRevision(row.getRevision(), earlier.getStaleGroups());
+                if (findReadableLayouts(withStaleGroups).equals(findReadableLayouts(earlier))) {
+                    merged[indexes[position]] = withStaleGroups;
+                }
             }
         }
         return new FetchedRows(ids, merged, failedIndexes);
+    }
+
+    private static Set<GroupLayout> findReadableLayouts(Row row) {
+        return row.getLayouts().stream()
+                .filter(layout ->
+                        !row.getStaleGroups().contains(layout.getGroup().name()))
+                .collect(Collectors.toSet());
     }
 
     /** Returns a copy in which the fetch has failed for every occurrence of the IDs at {@code indexes}. */

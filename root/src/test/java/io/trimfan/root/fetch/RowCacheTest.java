@@ -13,23 +13,34 @@ import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.store.EntityEvent;
+import io.trimfan.store.EntityWrite;
+import io.trimfan.store.FeatureStore;
 import io.trimfan.store.RowRead;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.transport.ManualScheduler;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowCacheTest {
     private static final RequiredGroups NO_GROUPS = new RequiredGroups(List.of(), List.of(), 0);
@@ -350,6 +361,60 @@ class RowCacheTest {
 
         assertThat(lookUpRows(SECONDS.toNanos(15), 1).collectRows().getRevision(0))
                 .isEqualTo(8);
+    }
+
+    @Test
+    @ExpectedToFail("K172: a lookup that needs a row's values drops the cached revision before it fetches them")
+    void revisionOutlastsAFailedFetchOfItsValues() {
+        long[] ids = LongStream.range(0, 2000).toArray();
+        lookUpRows(0, ids);
+        fetches.getLast()
+                .result
+                .complete(Arrays.stream(ids)
+                        .mapToObj(_ -> TestRows.createRow(7, 1024))
+                        .toArray(Row[]::new));
+
+        RowLookup lookup = lookUpRows(0, 0);
+        fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
+
+        assertThat(lookup.collectRows().getRevision(0)).isEqualTo(7);
+    }
+
+    @Test
+    @ExpectedToFail("K173: a root knows when a row's first group expires, but not which group that is")
+    void expiryOfAnUnreadGroupKeepsTheRowInAnOutage(@TempDir Path directory) {
+        List<PackedGroup> groups = Stream.of("a", "unread")
+                .map(name -> {
+                    GroupLayout layout = TestRows.createLayout(name);
+                    return PackedGroup.of(
+                            layout,
+                            Map.of(
+                                    name,
+                                    FeatureValue.ofLongs(layout.getFeatures().getFirst(), 1)));
+                })
+                .toList();
+        try (FeatureStore store = FeatureStore.open("sqlite:" + directory.resolve("features.db"))) {
+            store.submitRows(
+                            Scope.CANDIDATE,
+                            List.of(new EntityWrite(1, groups, EntityEvent.NO_EVENT_TIME, Map.of("unread", 20L))))
+                    .outcomes()
+                    .join();
+            RowRead read = store.fetchRecentRows(List.of(new EntityKey(Scope.CANDIDATE, 1)))
+                    .getFirst()
+                    .result()
+                    .join()
+                    .getFirst();
+            readFactory = _ -> read;
+        }
+        RequiredGroups required = new RequiredGroups(List.of(), List.of("a"), 0);
+        lookUpRows(0, 1);
+        completeFetches(7);
+
+        RowLookup lookup =
+                cache.lookUpRows(Scope.CANDIDATE, new long[] {1}, required, ValueDemand.ALWAYS, SECONDS.toNanos(23));
+        fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
+
+        assertThat(lookup.collectRows().rows()).doesNotContainNull();
     }
 
     @CanIgnoreReturnValue

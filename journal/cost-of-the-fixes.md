@@ -1,0 +1,20 @@
+# What the fixes after 0.2.0 cost the main job
+
+`bin/trimfan bench run workloads/wanderpost.json --row-reuse on` ran on commits 729a25e9 and 0b5577e2 alternately, three times each, on an otherwise idle virtual
+machine with 32 AMD EPYC cores. Each run had 24,339 requests at 400 per second and checked over a billion scores. All passed, with no wrong score, silent partial
+response or stale row. The machine's host was busiest in the first pair, which explains most of the spread.
+
+| | 729a25e9 | 0b5577e2 |
+| --- | --- | --- |
+| Complete | 100%, 100%, 100% | 99.992%, 100%, 100% |
+| p50, ms | 13.3, 11.3, 10.0 | 12.5, 10.9, 10.6 |
+| p99, ms | 34.2, 23.5, 21.5 | 36.2, 22.3, 22.7 |
+| Root CPU per request, ms | 8.20, 7.30, 6.46 | 8.21, 7.18, 6.96 |
+| Leaf CPU per request, ms | 24.6, 21.6, 19.8 | 23.8, 21.6, 20.9 |
+| Store CPU per request, ms | 3.60, 2.98, 2.49 | 3.18, 2.72, 2.76 |
+| Registry CPU per request, ms | 0.09, 0.09, 0.08 | 0.42, 0.37, 0.35 |
+| Sent per request, MB | 1.26, 1.26, 1.25 | 1.25, 1.25, 1.25 |
+| Missing partitions, with the warm-up | 22,139, 18,308, 11,767 | not recorded, 6,604, 8,701 |
+
+Of the medians of latency and CPU time, only the registry's lies outside the earlier range. It pays for the heartbeats of K1's fix. Goodput and plain frames were not measured; K82's journal has one
+run with plain frames. A cold cluster still loses thousands of partition results during the warm-up.
