@@ -170,6 +170,44 @@ class ChangeRuleTest {
     }
 
     @Test
+    void redeliveredWritesWithOneEventTimeDoNotRestoreAnExpiredGroup() {
+        for (int writeCount : new int[] {2, 16, 17, 18, 100}) {
+            for (int firstTtlSeconds : new int[] {1, 0}) {
+                entity = StoredEntity.ABSENT;
+                for (int index = 0; index < writeCount; index++) {
+                    applyWrite(A, 1, index, index == 0 ? firstTtlSeconds : 1);
+                }
+                assertThat(entity.metadata()).hasSizeLessThan(1000);
+                commitMillis += 1000;
+
+                for (int index = 0; index < writeCount; index++) {
+                    assertThat(applyWrite(A, 1, index, index == 0 ? firstTtlSeconds : 1))
+                            .isEqualTo(STALE_EVENT);
+                }
+                assertThat(entity.hasRow()).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void entityStaysWithinItsLimitWhenADeletionHoldsItsUpdates() {
+        for (int index = 0; index < 7; index++) {
+            PackedGroup group = LargeGroups.createGroup("group" + index, 30);
+            applyEvent(new EntityWrite(1, List.of(group), START_MILLIS, Map.of()));
+        }
+        ChangeOutcome[] outcomes = new ChangeOutcome[7];
+        for (int index = 0; index < outcomes.length; index++) {
+            PackedGroup group = LargeGroups.createGroup("group" + index, 30);
+            outcomes[index] =
+                    applyEvent(new EntityUpdate(1, Map.of(group.layout(), group.toValues()), START_MILLIS + 2));
+        }
+        applyEvent(new EntityDeletion(1, START_MILLIS + 1));
+
+        assertThat(entity.getByteCount()).isLessThanOrEqualTo(StoredEntity.MAX_BYTES);
+        assertThat(outcomes).startsWith(ChangeOutcome.APPLIED_TO_EXISTING).endsWith(TOO_LARGE);
+    }
+
+    @Test
     void entityCannotGrowPastItsLimit() {
         for (int index = 0; index < StoredEntity.MAX_BYTES / (15 << 20); index++) {
             assertThat(applyEvent(createLargeWrite("group" + index)).isSkipped())

@@ -84,9 +84,12 @@ public final class ChangeRule {
     /** Applies a change other than an import. Throws the cause instead of returning {@link ChangeOutcome#TOO_LARGE}. */
     public Result applyWithinLimits(StoredEntity previous, EntityChange change, long commitMillis) {
         Result result = applyEvent(previous, change, commitMillis);
-        long byteCount = result.entity().getByteCount();
         boolean addsValues = change.kind() == EntityChange.Kind.WRITE || change.kind() == EntityChange.Kind.UPDATE;
-        if (version > 1 && addsValues && byteCount > Math.max(StoredEntity.MAX_BYTES, previous.getByteCount())) {
+        if (version == 1 || !addsValues) {
+            return result;
+        }
+        long byteCount = computeReservedBytes(result.entity());
+        if (byteCount > StoredEntity.MAX_BYTES && byteCount > computeReservedBytes(previous)) {
             throw new TrimfanException(
                     TrimfanException.Code.TOO_LARGE,
                     "the entity would have %d bytes, above the limit of %d",
@@ -94,6 +97,16 @@ public final class ChangeRule {
                     StoredEntity.MAX_BYTES);
         }
         return result;
+    }
+
+    /** Counts updated values at their held size, because the expiry or deletion that holds them cannot be refused. */
+    private long computeReservedBytes(StoredEntity entity) {
+        // Growth by a third cannot take a smaller entity to the limit, so it is not decoded.
+        Long growthBytes = entity.hasRow() && entity.getByteCount() > StoredEntity.MAX_BYTES / 2
+                ? tryDecode(() ->
+                        HeldUpdates.computeMaxGrowthBytes(decodeRow(entity), EntityMetadata.decode(entity.metadata())))
+                : null;
+        return entity.getByteCount() + (growthBytes == null ? 0 : growthBytes);
     }
 
     /** Describes the difference between two states of an entity, for the change feed. */

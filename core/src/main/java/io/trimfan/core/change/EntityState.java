@@ -106,9 +106,10 @@ final class EntityState {
         if (eventMillis == NO_TIME) {
             return ChangeOutcome.APPLIED_TO_EXISTING;
         }
+        boolean isTie = previous != null && times.writeMillis == eventMillis;
         times.writeMillis = eventMillis;
         if (!isVersion1) {
-            WriteFingerprints.recordWrite(metadata, group, eventMillis, ttlMillis);
+            WriteFingerprints.recordWrite(metadata, group, eventMillis, ttlMillis, isTie);
         }
         if (!keepNewerUpdates(previous, group.layout(), times)) {
             return ChangeOutcome.APPLIED_TO_EXISTING;

@@ -3,12 +3,17 @@ package io.trimfan.core.change;
 import static io.trimfan.core.change.EntityMetadata.NO_TIME;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.EntityMetadata.GroupTimes;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.Row;
+import io.trimfan.core.value.FeatureValue;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -90,6 +95,28 @@ final class HeldUpdates {
                 }
             }
         }
+    }
+
+    /** Returns an upper bound on the bytes that an entity gains if all timed updates of {@code row} become held. */
+    static long computeMaxGrowthBytes(Row row, EntityMetadata metadata) {
+        long growthBytes = 0;
+        for (PackedGroup group : row.copyGroups()) {
+            String groupName = group.layout().getGroup().name();
+            Set<String> updatedNames =
+                    metadata.getTimes(groupName).updateMillisByFeature.keySet();
+            if (updatedNames.isEmpty()) {
+                continue;
+            }
+            for (FeatureValue value :
+                    Maps.filterKeys(group.toValues(), updatedNames::contains).values()) {
+                long valueBytes = value.isNull()
+                        ? 0
+                        : (long) value.getLength() * value.getType().getByteWidth();
+                // Base64 adds a third, and chunk headers under 0.1%. A record has headers and the group's name twice.
+                growthBytes += valueBytes / 3 + valueBytes / 1000 + 128 + 3L * Utf8.encodedLength(groupName);
+            }
+        }
+        return growthBytes;
     }
 
     /** Returns text of a fixed length that sorts like {@code index}. */

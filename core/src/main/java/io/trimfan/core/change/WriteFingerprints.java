@@ -7,23 +7,36 @@ import io.trimfan.core.row.PackedGroup;
 /**
  * Tells a redelivery of an expired write, which must not restore its group, from another write with the same event time.
  * For each group that was written with an event time and a TTL, a reserved record of {@link EntityMetadata} has that event
- * time, and a hash of the values and the TTL as its only feature name.
+ * time and, as its feature names, a hash of the values and the TTL of every write with that event time. Without a
+ * record, every such write counts as a redelivery.
  */
 final class WriteFingerprints {
     private static final String RECORD_PREFIX = EntityMetadata.RESERVED_PREFIX + "w";
+    private static final int MAX_HASH_COUNT = 16;
 
     private WriteFingerprints() {}
 
-    static void recordWrite(EntityMetadata metadata, PackedGroup group, long eventMillis, long ttlMillis) {
-        metadata.timesByGroup.remove(getRecordName(group));
-        if (ttlMillis != 0) {
-            GroupTimes times = metadata.getTimes(getRecordName(group));
+    /** @param isTie whether the write replaces a live group that was written at {@code eventMillis} too */
+    static void recordWrite(
+            EntityMetadata metadata, PackedGroup group, long eventMillis, long ttlMillis, boolean isTie) {
+        String recordName = getRecordName(group);
+        GroupTimes times = metadata.timesByGroup.get(recordName);
+        if (times == null || times.writeMillis != eventMillis) {
+            metadata.timesByGroup.remove(recordName);
+            // After a tie with an unrecorded write, a new record would be incomplete.
+            if (ttlMillis == 0 || isTie) {
+                return;
+            }
+            times = metadata.getTimes(recordName);
             times.writeMillis = eventMillis;
-            times.updateMillisByFeature.put(computeHash(group, ttlMillis), eventMillis);
+        }
+        times.updateMillisByFeature.put(computeHash(group, ttlMillis), eventMillis);
+        if (times.updateMillisByFeature.size() > MAX_HASH_COUNT) {
+            metadata.timesByGroup.remove(recordName);
         }
     }
 
-    /** Whether the group's last write had {@code eventMillis} too, but other values or another TTL. */
+    /** Whether the group's last writes had {@code eventMillis} too, but each had other values or another TTL. */
     static boolean hasOtherWriteAt(EntityMetadata metadata, PackedGroup group, long eventMillis, long ttlMillis) {
         GroupTimes times = metadata.timesByGroup.get(getRecordName(group));
         return times != null
