@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DirectoryLoadTest {
     private static final String ROW = "{\"id\":1,\"age\":1}";
@@ -141,6 +142,18 @@ class DirectoryLoadTest {
 
         assertThat(load.loadFiles(files, load.store).error()).contains("id 1 has different values", "--last-file-wins");
         assertThat(load.fetchValues(1)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail("K139: day=31 counts as later than day=1, although no month is given")
+    void daysWithoutAMonthDoNotSelectTheOlderRow() throws IOException {
+        load.writeText("table/day=31/a", ROW);
+        load.writeText("table/day=1/a", "{\"id\":1,\"age\":2}");
+
+        var _ = load.loadFile(table);
+
+        Map<String, FeatureValue> values = load.fetchValues(1);
+        assertThat(values == null ? null : values.get("age")).isNotEqualTo(FeatureValue.ofLongs(AGE, 1));
     }
 
     @Test

@@ -28,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextFormatsTest {
     private static final String HEADER = "id,ctr_7d,age,tags\n";
@@ -160,6 +162,27 @@ class TextFormatsTest {
             LoadSummary summary = load.loadFile(Files.write(load.directory.resolve("rows.gz"), damaged));
             assertThat(summary.writtenRowCount()).isEqualTo(summary.error() == null ? 200 : 0);
         }
+    }
+
+    @Test
+    @ExpectedToFail("K140: a truncated gzip file has no checksum that would show its damage")
+    void damagedAndTruncatedGzipFileWritesNoWrongRow() throws IOException {
+        load.features = List.of(AGE);
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(compressed) {
+            {
+                def.setLevel(Deflater.NO_COMPRESSION);
+            }
+        }) {
+            output.write(("id,age\n1,42\n" + "2,7\n".repeat(100)).getBytes(UTF_8));
+        }
+        byte[] bytes = Arrays.copyOf(compressed.toByteArray(), compressed.size() - 50);
+        bytes[Bytes.indexOf(bytes, "42\n".getBytes(UTF_8))] = '5';
+
+        var _ = load.loadFile(Files.write(load.directory.resolve("rows.gz"), bytes));
+
+        Map<String, FeatureValue> values = load.fetchValues(1);
+        assertThat(values == null ? null : values.get("age")).isNotEqualTo(FeatureValue.ofLongs(AGE, 52));
     }
 
     private static byte[] compressText(String text) throws IOException {
