@@ -181,7 +181,9 @@ final class CheckedRequest {
                 query.candidateIds()[index],
                 snapshot.candidates().getRevision(index)));
         Row row = snapshot.candidates().rows()[index];
-        if (row != null && snapshot.candidates().failedIndexes().get(index)) {
+        if (row != null
+                && cluster.store.hasFailedFetch
+                && snapshot.candidates().failedIndexes().get(index)) {
             // Only the store has the values of the changes that the cached row has skipped.
             Catalog catalog = cluster.registry.getState().catalog();
             row.getStaleGroups().stream()

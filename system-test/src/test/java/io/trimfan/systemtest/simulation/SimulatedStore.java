@@ -42,7 +42,7 @@ final class SimulatedStore implements RowSource {
     boolean isOddShardStalled;
     /** Whether every fetch fails at the time at which it would have been answered. */
     boolean failsAfterDelay;
-    /** Whether any fetch has met a store that was stalled or unavailable. */
+    /** Whether any fetch has hung or failed. */
     boolean hasFailedFetch;
     /** Whether the feed is like that of the replicated store, and not like those of SQLite and Valkey. */
     boolean reportsChangedGroups = true;
@@ -169,16 +169,22 @@ final class SimulatedStore implements RowSource {
                     key -> key,
                     1,
                     (key, _) -> (key.scope() == Scope.CANDIDATE && key.id() % 2 == 1
-                                    ? stalledFetch
+                                    ? stallFetch()
                                     : fetchRows(key.scope(), new long[] {key.id()}))
                             .thenApply(rows -> List.of(RowRead.ofCurrent(rows[0]))));
         }
         return RowSource.ofScopes(this::fetchRows).startFetch(keys);
     }
 
+    private CompletableFuture<Row[]> stallFetch() {
+        hasFailedFetch = true;
+        return stalledFetch;
+    }
+
     private CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {
+        hasFailedFetch |= failsAfterDelay;
         if (areCandidatesStalled && scope == Scope.CANDIDATE) {
-            return stalledFetch;
+            return stallFetch();
         }
         if (stalled || !available) {
             hasFailedFetch = true;
@@ -196,6 +202,7 @@ final class SimulatedStore implements RowSource {
         long latencyNanos = answerNanos - events.getNanoTime();
         boolean mayFail = fullQueueFailureShare > 0 && scope == Scope.USER && latencyNanos > FULL_QUEUE_NANOS;
         if (latencyNanos > fetchTimeoutNanos || (mayFail && random.nextDouble() < fullQueueFailureShare)) {
+            hasFailedFetch = true;
             events.scheduleAt(
                     events.getNanoTime() + fetchTimeoutNanos,
                     () -> result.completeExceptionally(new IOException("the fetch timed out")));
