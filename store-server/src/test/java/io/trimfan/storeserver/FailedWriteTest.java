@@ -14,6 +14,7 @@ import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
@@ -26,12 +27,15 @@ import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.state.ShardReplica;
 import io.trimfan.storeserver.wire.StoreServer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +64,57 @@ final class FailedWriteTest {
                                 assertFailure(replica.submitBatch(batch), Code.UNAVAILABLE, "after its deadline"));
             }
             assertThat(TestRows.readRevisions(replica, 1)).containsExactly(7L);
+        }
+    }
+
+    @Test
+    void batchKeepsItsDeadlineAfterTheNodeHasLostItsClock(@TempDir Path directory) throws IOException {
+        AtomicBoolean hasClock = new AtomicBoolean(true);
+        AtomicInteger statusCount = new AtomicInteger();
+        List<Boolean> deadlineFlags = new CopyOnWriteArrayList<>();
+        try (TestStore nodes = new TestStore(directory, 1)) {
+            nodes.startAll();
+            ShardReplica replica = nodes.getReplica(1);
+            await().atMost(TestStore.TIMEOUT).until(() -> replica.findDeadlineClock() != null);
+            Function<Object[], ?> findClock = _ -> {
+                statusCount.incrementAndGet();
+                return hasClock.get() ? replica.findDeadlineClock() : null;
+            };
+            Function<Object[], CompletableFuture<?>> submitBatch = arguments -> {
+                byte[] batch = (byte[]) arguments[0];
+                deadlineFlags.add(ChangeBatch.decode(ByteBuffer.wrap(batch)).hasDeadline());
+                return replica.submitBatch(batch);
+            };
+            try (StoreServer _ =
+                            serveReplica(replica, Map.of("findDeadlineClock", findClock, "submitBatch", submitBatch));
+                    FeatureStore store = FeatureStore.open("trimfan://" + address)) {
+                awaitResult(store.writeRows(CANDIDATE, createWrites(0, 1, TestRows.GROUP)));
+                hasClock.set(false);
+                statusCount.set(0);
+                await().atMost(TestStore.TIMEOUT).until(() -> statusCount.get() >= 2);
+
+                awaitResult(store.writeRows(CANDIDATE, createWrites(1, 1, TestRows.GROUP)));
+            }
+            assertThat(deadlineFlags).hasSizeGreaterThan(1).containsOnly(true);
+        }
+    }
+
+    @Test
+    void clientWithoutAClockSendsNoBatchToANodeThatIsNotWritable(@TempDir Path directory) throws IOException {
+        Function<Object[], CompletableFuture<?>> submitBatch = this::delayBatch;
+        try (TestStore nodes = new TestStore(directory, 1)) {
+            nodes.startAll();
+            nodes.setFreeBytes(1, 0);
+            nodes.awaitStatus(1, status -> !status.writable());
+            try (StoreServer _ = serveReplica(
+                            nodes.getReplica(1), Map.of("findDeadlineClock", _ -> null, "submitBatch", submitBatch));
+                    FeatureStore store = FeatureStore.open("trimfan://" + address)) {
+                assertFailure(
+                        store.writeRows(CANDIDATE, createWrites(0, 1, TestRows.GROUP)),
+                        Code.UNAVAILABLE,
+                        "not writable");
+            }
+            assertThat(delayedBatches).isEmpty();
         }
     }
 
@@ -94,6 +149,11 @@ final class FailedWriteTest {
 
     /** Serves {@code replica} as the only member, at {@link #address}, with {@code replacement} for one of its methods. */
     private <T> StoreServer serveReplica(ShardReplica replica, String methodName, Function<Object[], T> replacement) {
+        return serveReplica(replica, Map.of(methodName, replacement));
+    }
+
+    private StoreServer serveReplica(
+            ShardReplica replica, Map<String, Function<Object[], ?>> replacementsByMethodName) {
         return new StoreServer(
                 address, Credentials.NONE, Reflection.newProxy(ShardReplica.class, (_, method, arguments) -> {
                     if (method.getName().equals("getStatus")) {
@@ -101,9 +161,8 @@ final class FailedWriteTest {
                                 .replaceAll("\"port\":\\d+", "\"port\":" + address.getPort());
                         return Json.parse(json.getBytes(UTF_8), NodeStatus.class, "the status");
                     }
-                    return method.getName().equals(methodName)
-                            ? replacement.apply(arguments)
-                            : method.invoke(replica, arguments);
+                    Function<Object[], ?> replacement = replacementsByMethodName.get(method.getName());
+                    return replacement != null ? replacement.apply(arguments) : method.invoke(replica, arguments);
                 }));
     }
 }

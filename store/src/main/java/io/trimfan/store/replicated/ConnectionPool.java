@@ -45,6 +45,7 @@ final class ConnectionPool {
     private final List<HostAndPort> seeds;
     private final UUID storeId;
     private final Map<HostAndPort, Endpoint> endpoints = new HashMap<>();
+    private final Map<Integer, ShardTime> timesByShard = new HashMap<>();
     private volatile long lastHandshakeNanos = System.nanoTime();
 
     ConnectionPool(
@@ -81,6 +82,23 @@ final class ConnectionPool {
         return lastHandshakeNanos;
     }
 
+    /** Returns the last time that any replica of {@code shard} has reported, even on a connection that is now closed. */
+    @Nullable
+    ShardTime findShardTime(int shard) {
+        listReplicas(shard).forEach(this::recordShardTime);
+        return timesByShard.get(shard);
+    }
+
+    private void recordShardTime(NodeConnection member) {
+        ShardTime time = member.findShardTime();
+        if (time != null) {
+            timesByShard.merge(
+                    member.getStatus().shard(),
+                    time,
+                    (known, reported) -> reported.receivedNanos() - known.receivedNanos() > 0 ? reported : known);
+        }
+    }
+
     /** Whether every address has been tried, and none leads to a replica of {@code shard}. */
     boolean isUnreachable(int shard) {
         return listReplicas(shard).isEmpty()
@@ -113,6 +131,7 @@ final class ConnectionPool {
         for (Endpoint endpoint : endpoints.values()) {
             NodeConnection connection = endpoint.connection;
             if (connection != null && isMember(connection)) {
+                recordShardTime(connection);
                 addresses.add(connection.getAddress());
                 connection
                         .getStatus()

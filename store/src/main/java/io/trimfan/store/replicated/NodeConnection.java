@@ -12,7 +12,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.member.NodeStatus;
@@ -42,8 +41,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
     private long nextRequestId;
     private @Nullable NodeStatus status;
-    private @Nullable Long shardMillis;
-    private long statusNanos;
+    private @Nullable ShardTime shardTime;
     private long ageNanos = Long.MAX_VALUE;
     private long appliedIndex;
     private @Nullable TrimfanException closeCause;
@@ -103,8 +101,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
                 return;
             }
             case Reply.Status(NodeStatus newStatus, Long timeMillis) -> {
-                shardMillis = timeMillis;
-                statusNanos = clock.getAsLong();
+                shardTime = timeMillis == null ? null : new ShardTime(timeMillis, clock.getAsLong());
                 status = newStatus;
                 appliedIndex = newStatus.appliedIndex();
                 Long ageMillis = newStatus.proofAgeMs();
@@ -139,11 +136,10 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         return requireNonNull(status);
     }
 
-    /** Returns a time that the shard's clock will have reached after {@code delayNanos}, or {@link ChangeBatch#NO_DEADLINE}. */
-    long computeDeadlineMillis(long delayNanos) {
-        return shardMillis == null
-                ? ChangeBatch.NO_DEADLINE
-                : shardMillis + NANOSECONDS.toMillis(clock.getAsLong() - statusNanos + delayNanos);
+    /** Returns null if the node's last status had no time. */
+    @Nullable
+    ShardTime findShardTime() {
+        return shardTime;
     }
 
     int getPendingCount() {
@@ -191,7 +187,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         }
     }
 
-    private TrimfanException createFailure(Code code, String reason) {
+    TrimfanException createFailure(Code code, String reason) {
         return new TrimfanException(code, "feature store node %s: %s", address, reason);
     }
 

@@ -167,13 +167,25 @@ final class ShardWriter {
         }
 
         private void sendBatch(NodeConnection target, int index) {
+            ShardTime time = target.findShardTime();
+            if (time == null) {
+                time = pool.findShardTime(shard);
+            }
+            // A missing time implies rule version 1, which has no deadlines, only on a node that applies new entries.
+            if (time == null && !target.getStatus().writable()) {
+                var _ = target.sendRequest(new Request.ReadStatus());
+                acceptFailure(target.createFailure(
+                        Code.UNAVAILABLE, "not writable: " + target.getStatus().detail()));
+                return;
+            }
             Batch batch = batches.get(index);
             byte[] bytes = new ChangeBatch(
                             writerId,
                             firstSequence + index,
                             firstSequence + firstPendingIndex,
-                            target.computeDeadlineMillis(
-                                    progressNanos + TIMEOUT_NANOS - DEADLINE_MARGIN_NANOS - scheduler.getNanoTime()),
+                            time == null
+                                    ? ChangeBatch.NO_DEADLINE
+                                    : time.toShardMillis(progressNanos + TIMEOUT_NANOS - DEADLINE_MARGIN_NANOS),
                             batch.layouts(),
                             batch.changes())
                     .encode();
