@@ -45,6 +45,11 @@ final class LocalReplica implements ShardReplica {
     }
 
     @Override
+    public long getGeneration() {
+        return supervisor.getGeneration();
+    }
+
+    @Override
     public NodeStatus getStatus() {
         return supervisor.getStatus();
     }

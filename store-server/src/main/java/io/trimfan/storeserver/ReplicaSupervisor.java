@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final ReplicaEvents events;
     private final PeerMonitor monitor;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final AtomicLong generation = new AtomicLong();
     private final Thread thread =
             Thread.ofPlatform().name("store-supervisor").daemon().unstarted(this::superviseReplica);
 
@@ -176,6 +178,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         failure = description;
         events.replicaRestarts().increment();
         if (failed != null) {
+            generation.incrementAndGet();
             failed.close();
         }
         lastTransitionNanos = System.nanoTime();
@@ -199,6 +202,10 @@ final class ReplicaSupervisor implements AutoCloseable {
     @Nullable
     RaftReplica findReplica() {
         return replica;
+    }
+
+    long getGeneration() {
+        return generation.get();
     }
 
     PeerMonitor getMonitor() {

@@ -5,13 +5,17 @@ import static io.trimfan.store.FeatureStoreContract.createGroup;
 import static io.trimfan.store.FeatureStoreContract.createWrites;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.FeatureStoreContract;
 import io.trimfan.store.RecordingListener;
+import io.trimfan.storeserver.raft.RaftReplica;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +90,35 @@ class RestoredDiskTest {
         store.startAll();
 
         assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1))).isFalse();
+    }
+
+    @Test
+    void logThatGoesBackWithoutAProcessRestartLeavesAGap() throws IOException, ReflectiveOperationException {
+        store.startAll();
+        writeRow(client, 101);
+        listener.awaitCoverage(1, startNanos);
+        // The client checks the log until it has a proof that is newer than its handshake.
+        listener.awaitCoverage(1, startNanos);
+
+        // A full disk keeps the failed replica closed while its files are replaced.
+        store.setFreeBytes(1, 0);
+        injectFailure(((LocalReplica) store.getReplica(1)).getReplica());
+        await().atMost(TestStore.TIMEOUT)
+                .until(() -> store.getStatus(1).detail().startsWith("the disk has 0 free bytes, expected"));
+        store.restoreDisk(1);
+        store.setFreeBytes(1, Long.MAX_VALUE);
+        store.awaitWritable(1);
+
+        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1))).isFalse();
+        long revision = writeRow(client, 100);
+        assertThat(FeatureStoreContract.fetchRow(client, 100).getRevision()).isEqualTo(revision);
+    }
+
+    @SuppressWarnings("unchecked") // The field's type is known.
+    private static void injectFailure(RaftReplica replica) throws ReflectiveOperationException {
+        Field field = RaftReplica.class.getDeclaredField("failure");
+        field.setAccessible(true);
+        ((AtomicReference<Throwable>) field.get(replica)).set(new IOException("injected failure"));
     }
 
     @CanIgnoreReturnValue

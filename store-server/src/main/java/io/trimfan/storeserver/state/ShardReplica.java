@@ -67,6 +67,9 @@ public interface ShardReplica {
     @Nullable
     NodeIdentity findIdentity();
 
+    /** Returns a number that changes whenever the open replica fails, after which its log may go back. Never blocks. */
+    long getGeneration();
+
     /** Never fails or blocks. */
     NodeStatus getStatus();
 

@@ -53,6 +53,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     private final Credentials credentials;
     private final ShardReplica replica;
     private final ReadScheduler reads;
+    private final long generation;
     private int protocolVersion = StoreMessage.MIN_PROTOCOL_VERSION;
     private volatile long lastReadNanos;
     private boolean authenticated;
@@ -64,6 +65,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
         this.credentials = credentials;
         this.replica = replica;
         this.reads = reads;
+        generation = replica.getGeneration();
     }
 
     static void install(Channel channel, Credentials credentials, ShardReplica replica, ReadScheduler reads) {
@@ -81,6 +83,9 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
             throw new ProtocolException(
                     "unexpected message %s", envelope.message().getClass().getSimpleName());
         }
+        if (closeIfReplicaFailed()) {
+            return;
+        }
         long requestId = envelope.requestId();
         int version = request instanceof Request.Hello hello ? hello.version() : protocolVersion;
         var _ = StoreFutures.startOperation(() -> handleRequest(request))
@@ -91,11 +96,24 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
                             requestId, new Reply.Failure(failure.getCode(), String.valueOf(failure.getMessage())));
                 })
                 .thenAccept(frame -> {
-                    var _ = channel.writeAndFlush(frame);
+                    if (closeIfReplicaFailed()) {
+                        frame.release();
+                    } else {
+                        var _ = channel.writeAndFlush(frame);
+                    }
                 });
         if (!authenticated) {
             var _ = channel.close();
         }
+    }
+
+    /** A reopened replica may have a shorter log, which clients check only after a handshake. Any thread may call this. */
+    private boolean closeIfReplicaFailed() {
+        boolean hasFailed = replica.getGeneration() != generation;
+        if (hasFailed) {
+            var _ = channel.close();
+        }
+        return hasFailed;
     }
 
     private CompletableFuture<Reply> handleRequest(Request<?> request) {
