@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One connection to a store node. Only its event loop may use it, and its futures complete there. */
 final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
+    private static final String HANDSHAKE_HINT = "check the port, and that both sides use TLS or neither";
     private static final long MAX_SILENCE_NANOS = SECONDS.toNanos(5);
     private static final int MAX_PENDING_CALL_COUNT = 4096;
 
@@ -121,8 +122,10 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     private void sendHeartbeat() {
         long silenceNanos = detector.getSilenceNanos(clock.getAsLong());
         if (silenceNanos >= MAX_SILENCE_NANOS || pendingCalls.size() >= MAX_PENDING_CALL_COUNT) {
-            close("no answer for %d ms, with %d requests pending"
-                    .formatted(NANOSECONDS.toMillis(silenceNanos), pendingCalls.size()));
+            // A TLS server can take a plain frame for the start of a record, and then waits instead of closing.
+            String hint = status == null ? "; " + HANDSHAKE_HINT : "";
+            close("no answer for %d ms, with %d requests pending%s"
+                    .formatted(NANOSECONDS.toMillis(silenceNanos), pendingCalls.size(), hint));
         } else if (status != null) {
             var _ = sendRequest(new Request.ReadStatus());
         }
@@ -200,7 +203,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     public void channelInactive(ChannelHandlerContext context) {
         close(
                 status == null
-                        ? "the connection closed during the handshake; check the port, and that both sides use TLS or neither"
+                        ? "the connection closed during the handshake; " + HANDSHAKE_HINT
                         : "the connection closed");
     }
 }
