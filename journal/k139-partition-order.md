@@ -15,8 +15,12 @@ The sort must agree, and a full date further down the path in the opposite order
 would refuse some ordinary tables at random.
 
 Tests: `DirectoryLoadTest.numbersThatShowNoAgeOrderNoFiles`. The cases `version=1.25`, `offset=-10` and `created=`, which expected an order, tested
-deleted guesses. Cost: such files need `--last-file-wins` if they disagree, as does `offset=1000`. Still trusted: `day=31` after `day=1`, since the released
-docs order `day=9` and `day=10`, and one small number that is no age.
+deleted guesses. Cost: such files need `--last-file-wins` if they disagree, as does `offset=1000`. Days without a month that are at least
+14 apart, such as `day=1` and `day=31`, show no order either, since they are as close across the end of a month. That covers a window of two weeks.
+
+Still open, with `daysWithoutAMonthDoNotSelectTheOlderRow` as an expected failure: closer days, and a small number that is no age. The names cannot decide
+these. The released docs order `day=9` before `day=10` and `part-9` before `part-10`, and the same names result if the lower number is newer.
+Modification times were rejected as evidence, because copies and downloads reorder them.
 
 On up to 3,000 random pairs of times for each of 23 layouts that start with the year, every pair was ordered rightly. Of 18 other layouts, `dd/MM/yy.csv` had wrong
 orders, which is fixed. So has `yyyy-dd-MM`, which cannot be told from `yyyy-MM-dd` if both days are at most 12.

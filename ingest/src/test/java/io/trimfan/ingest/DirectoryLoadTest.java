@@ -42,6 +42,9 @@ class DirectoryLoadTest {
     @CsvSource({
         "day=9/b, day=10/a",
         "_day=9/b, _day=10/a",
+        "day=2/b, day=15/a",
+        "day=1/b, day=100/a",
+        "month=2027-01/day=1/b, month=2027-01/day=31/a",
         "year=2025/month=12/a, year=2026/month=1/a",
         "date=2026-9-30/a, date=2026-10-1/a",
         "version=9/a, version=10/a",
@@ -115,6 +118,8 @@ class DirectoryLoadTest {
         "expires=2027-02-01/a, expires=2027-03-01/a",
         "timestamp=01022027/a, timestamp=31012027/a",
         "hour=01/a, hour=23/a",
+        "day=1/a, day=31/a",
+        "day=14/a, day=28/a",
         "day=01/posts-2027-02-01-bb, day=31/posts-2027-01-31-aa",
         "top2000-01-02-27, top2000-31-01-27",
         "top2000-01-02-27, top2000-05-01-27",
@@ -145,10 +150,10 @@ class DirectoryLoadTest {
     }
 
     @Test
-    @ExpectedToFail("K139: day=31 counts as later than day=1, although no month is given")
+    @ExpectedToFail("K139: day=25 counts as later than the next month's day=15, since no month is given")
     void daysWithoutAMonthDoNotSelectTheOlderRow() throws IOException {
-        load.writeText("table/day=31/a", ROW);
-        load.writeText("table/day=1/a", "{\"id\":1,\"age\":2}");
+        load.writeText("table/day=25/a", ROW);
+        load.writeText("table/day=15/a", "{\"id\":1,\"age\":2}");
 
         var _ = load.loadFile(table);
 

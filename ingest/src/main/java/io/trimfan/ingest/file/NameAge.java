@@ -84,13 +84,16 @@ final class NameAge {
                         .allMatch(laterIndex -> numbers.get(laterIndex).equals(otherNumbers.get(laterIndex))
                                 || (isInTimestamp(name, laterIndex) && isInTimestamp(otherName, laterIndex)))
                 && !hasDescendingTimestamp(name, otherName, 0)
-                && !mayWrapAround(first.subList(0, index), name)
+                && !mayWrapAround(
+                        first.subList(0, index), name, Integer.parseInt(number), Integer.parseInt(otherNumber))
                 && !mayStartWithDay(first, second, index)
                 && !isContradictedBelow(remainder, otherRemainder);
     }
 
-    private static boolean mayWrapAround(List<String> parentNames, String name) {
-        return CYCLIC_UNITS.contains(findUnit(name))
+    private static boolean mayWrapAround(List<String> parentNames, String name, int number, int otherNumber) {
+        // Days that are half a month apart are as close across the end of a month as within one.
+        boolean areDistantDays = findUnit(name).equals("day") && otherNumber <= 31 && otherNumber - number >= 14;
+        return (areDistantDays || CYCLIC_UNITS.contains(findUnit(name)))
                 && !TIMESTAMP.matcher(name).find()
                 && parentNames.stream()
                         .noneMatch(parent -> !findUnit(parent).isEmpty()
