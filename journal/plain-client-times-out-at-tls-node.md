@@ -7,3 +7,5 @@ where the node usually closes the connection and the client names TLS.
 the node waits for the rest of it. This was inferred from the frame format, and not reproduced.
 
 **Fix.** A timeout during the handshake gives the same advice as a connection that closes during it.
+
+**Test.** `NodeConnectionTest.handshakeWithoutAnswerNamesTls`.
