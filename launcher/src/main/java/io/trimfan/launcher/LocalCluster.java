@@ -145,6 +145,12 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Keeps new clusters from taking this one's ports until {@link #close}, also while none of its nodes runs. */
+    public synchronized void reservePorts() {
+        reservedPorts.reserveBlocks(
+                layout.nodes().stream().flatMap(node -> node.ports().stream()).toList());
+    }
+
     private void takeOwnership() {
         isOwned = true;
         Runtime.getRuntime().addShutdownHook(new Thread(this::killAllNodes, "cluster-shutdown"));

@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -55,6 +56,18 @@ public final class PortAllocator implements AutoCloseable {
                     FIRST_PORT + BLOCK_COUNT * BLOCK_SIZE);
         }
         return freePorts.remove();
+    }
+
+    /** Holds the blocks of {@code ports}, which an earlier process allocated, except those that another process holds. */
+    public void reserveBlocks(Collection<Integer> ports) {
+        for (int firstPort :
+                ports.stream().map(port -> port - port % BLOCK_SIZE).distinct().toList()) {
+            try {
+                reservations.add(bindPort(firstPort));
+            } catch (IOException _) {
+                // The block is reserved already.
+            }
+        }
     }
 
     /** Returns each block's first port, in random order but with the blocks below the ephemeral range first. */

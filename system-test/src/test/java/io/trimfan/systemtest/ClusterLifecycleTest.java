@@ -11,6 +11,7 @@ import io.trimfan.launcher.JavaCommand;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.NodeRole;
 import io.trimfan.launcher.Processes;
+import io.trimfan.node.PortAllocator;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -84,6 +85,9 @@ class ClusterLifecycleTest {
             processes.pauseNode("registry-1");
             runClusterCommand("stop").assertSuccess();
             assertThat(processes.getNodes()).noneMatch(node -> processes.isRunning(node.id()));
+            assertThat(PortAllocator.isFree(leafPort - leafPort % 64))
+                    .as("the stopped cluster's block of ports is free")
+                    .isFalse();
 
             runClusterCommand("start").assertSuccess();
             SampleData.assertScores(cluster.scoreJson(SampleData.REQUEST));
@@ -198,9 +202,8 @@ class ClusterLifecycleTest {
                 .until(() -> Files.exists(directory.resolve("state/registry-1.pid")));
         firstStart.destroyForcibly().waitFor();
 
-        runClusterCommand("start").assertSuccess();
-
         try (TestCluster cluster = new TestCluster(LocalCluster.open(directory))) {
+            runClusterCommand("start").assertSuccess();
             SampleData.deployModel(cluster);
             SampleData.assertScores(cluster.scoreJson(SampleData.REQUEST));
         }

@@ -55,6 +55,9 @@ public final class TestCluster implements AutoCloseable {
     /** Takes ownership of a running cluster. */
     public TestCluster(LocalCluster processes) {
         this.processes = processes;
+        // The reservation of 'cluster start' ends with the command, and a parallel test could take a stopped cluster's
+        // ports.
+        processes.reservePorts();
         this.credentials = processes.getClusterFile().loadCredentials();
     }
 
