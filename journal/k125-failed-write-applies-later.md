@@ -27,5 +27,5 @@ a call that the root has failed: if the client stops waiting first, the root may
 
 **A paused root.** The same loss occurred if the root was paused, its client gave up and closed the connection, and the root then ran the request that had
 waited in its socket. A root now submits a change in a separate task, and only if the connection is open and the call is not cancelled
-(`AbandonedChangeTest`, written after the fix). A root that is paused between that check and its commit can still apply the change late. Only event times
+(`AbandonedChangeTest`, which fails without that check). A root that is paused between that check and its commit can still apply the change late. Only event times
 order such a call.

@@ -8,7 +8,7 @@ after a pause.
 
 **Fix.** The root counts as connected only while a heartbeat that it sent in the last 4.5 s has been answered.
 
-**Test.** `RegistrySessionTest.sessionIsResponsiveOnlyWhileItsRequestsAreAnswered`, which was written after the fix and does not pause the
+**Test.** `RegistrySessionTest.sessionIsResponsiveOnlyWhileItsRequestsAreAnswered`, which fails if the heartbeat is ignored. It does not pause the
 process.
 
 **Cost.** Such a write gets 503 for up to half a second after a long pause.

@@ -9,6 +9,6 @@ and one paused leaf, a root stopped answering after about 11 s.
 but loses the last lines when the process halts, and those name the cause. So a caller waits up to 20 ms for its line, and no caller waits
 while an earlier line is overdue.
 
-**Test.** `LoggingConfiguratorTest`, which was written after the fix.
+**Test.** `LoggingConfiguratorTest`, which was written after the fix, and fails once the fix is removed.
 
 **Cost.** A thread that logs can lose 20 ms once per stall of the output.
