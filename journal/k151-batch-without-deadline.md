@@ -12,5 +12,13 @@ sends batches only to a node that reports itself writable, since only there a mi
 
 **Cost.** Without any time, a write can wait one more retry for a node's new status. The protocol is unchanged.
 
-**Limit.** A client that has never seen the shard's time still sends no deadline to a node that is writable and reports no time. That is so in
-rule version 1, until the first status after it, and if the node lacks clock samples from a majority.
+## A client that has never seen the shard's time
+
+It still sent no deadline to a writable node without a time: until its first status after rule version 1, or if the node lacked clock samples
+from a majority. The client cannot tell those from rule version 1, but the node can. So a node with rule version 2 now refuses a batch without a deadline from
+a client of protocol version 3, whenever it arrives. The client reads the status again and repeats the batch.
+
+**Tests.** `FailedWriteTest.failedWriteOfAClientThatNeverSawTheShardTimeChangesNothing` and `clientWithAnOutdatedStatusRepeatsItsBatchWithADeadline`.
+
+**Cost.** A new client cannot write if it reaches only nodes without clock samples, such as a listener that reaches one voter. Reporting the last
+entry's time there was tried, and dropped as more code than that case is worth. Roots of 0.2.0, and shards that still have a member of it, have no deadlines.

@@ -13,4 +13,16 @@ the entity had 140 MiB, and every backup failed.
 so its script was rerun with that answer accepted.
 
 **Cost.** Timed updates can fill about 94 MiB of an entity instead of 126. A change of an entity above 63 MiB decodes it once more.
-An entity that rule version 1 filled past that bound was never checked, and can still outgrow the limit on a removal.
+
+## Entities that rule version 1 filled
+
+Those were never checked, so a removal could still take one past a frame. Backups then failed, as did every fetch that named it.
+
+**Fix.** The limit remains for writes and updates. A scan and an import now take an entity of up to 240 MiB, and a fetch counts one
+above the limit as if it were at it. The larger import is part of rule version 3.
+
+**Rejected.** Dropping the excess updates, as 0.2.0 drops all of them, or storing them without Base64. Neither helps an entity that has already grown.
+
+**Test.** `OutgrownEntityTest`.
+
+**Cost.** A node and a command need heap for a few copies of such an entity. An entity above 180 MiB, which 0.2.0 could neither fetch nor back up, can still pass 240.

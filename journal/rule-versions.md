@@ -26,6 +26,11 @@ treats unknown metadata as malformed: it would fail the entity's writes, and sco
 records of version 1, which old roots keep, expire and delete as if they were groups. That costs Base64's third more for held values, and
 leaves backups in their format.
 
+## Version 3
+
+It starts in the same way. It changes [redeliveries with a default TTL](k154-replay-restores-expired-group.md),
+[ties after an expiry](k181-ties-after-an-expiry.md) and the [limit on imports](k153-held-updates-exceed-entity-limit.md). Its state is again in reserved records.
+
 ## Tests
 
 `EarlierReleaseTest` opens a directory and log that 729a25e9 wrote, and compares every entity with that release's own scan.

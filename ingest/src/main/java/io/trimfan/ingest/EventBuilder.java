@@ -3,6 +3,7 @@ package io.trimfan.ingest;
 import static io.trimfan.ingest.LoadSchema.ID_SLOT;
 
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.change.TtlSource;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupWriter;
@@ -42,11 +43,13 @@ sealed interface EventBuilder {
     /** Has one writer per group. */
     final class Writes implements EventBuilder {
         private final Map<String, Long> ttlSecondsByGroup;
+        private final TtlSource ttlSource;
         private final List<GroupWriter> writers = new ArrayList<>();
         private final Target[] targetBySlot;
 
         Writes(LoadSchema schema) {
             ttlSecondsByGroup = schema.getTtlSecondsByGroup();
+            ttlSource = schema.getEventOptions().ttlSeconds() == null ? TtlSource.CATALOG : TtlSource.REQUEST;
             targetBySlot = new Target[schema.getSlotNames().size()];
             int slot = ID_SLOT + 1;
             for (GroupLayout layout : schema.getLayouts()) {
@@ -68,7 +71,7 @@ sealed interface EventBuilder {
             for (GroupWriter writer : writers) {
                 groups.add(writer.finish());
             }
-            return new EntityWrite(id, groups, eventTimeMillis, ttlSecondsByGroup);
+            return new EntityWrite(id, groups, eventTimeMillis, ttlSecondsByGroup, ttlSource);
         }
 
         @Override

@@ -39,6 +39,12 @@ final class LocalReplica implements ShardReplica {
     }
 
     @Override
+    public boolean supportsDeadlines() {
+        RaftReplica replica = supervisor.findReplica();
+        return replica != null && replica.getProposals().supportsDeadlines();
+    }
+
+    @Override
     public @Nullable Long findDeadlineClock() {
         RaftReplica replica = supervisor.findReplica();
         return replica == null ? null : replica.getProposals().findDeadlineClock();

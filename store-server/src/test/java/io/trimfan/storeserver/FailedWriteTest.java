@@ -119,6 +119,56 @@ final class FailedWriteTest {
     }
 
     @Test
+    void failedWriteOfAClientThatNeverSawTheShardTimeChangesNothing(@TempDir Path directory) throws IOException {
+        Function<Object[], CompletableFuture<?>> submitBatch = this::delayBatch;
+        try (TestStore nodes = new TestStore(directory, 1)) {
+            nodes.startAll();
+            ShardReplica replica = nodes.getReplica(1);
+            await().atMost(TestStore.TIMEOUT).until(() -> replica.findDeadlineClock() != null);
+            nodes.awaitStatus(1, NodeStatus::writable);
+            try (StoreServer _ =
+                            serveReplica(replica, Map.of("findDeadlineClock", _ -> null, "submitBatch", submitBatch));
+                    FeatureStore store = FeatureStore.open("trimfan://" + address)) {
+                assertFailure(
+                        store.writeRows(CANDIDATE, createWrites(0, 1, TestRows.GROUP)), Code.UNAVAILABLE, "timed out");
+            }
+            TestRows.writeRows(replica, 1, 7);
+
+            for (byte[] batch : delayedBatches) {
+                var _ = replica.submitBatch(batch).handle((_, _) -> true).join();
+            }
+
+            assertThat(TestRows.readRevisions(replica, 1)).containsExactly(7L);
+        }
+    }
+
+    @Test
+    void clientWithAnOutdatedStatusRepeatsItsBatchWithADeadline(@TempDir Path directory) throws IOException {
+        AtomicBoolean hasClock = new AtomicBoolean();
+        List<Boolean> deadlineFlags = new CopyOnWriteArrayList<>();
+        try (TestStore nodes = new TestStore(directory, 1)) {
+            nodes.startAll();
+            ShardReplica replica = nodes.getReplica(1);
+            await().atMost(TestStore.TIMEOUT).until(() -> replica.findDeadlineClock() != null);
+            Function<Object[], CompletableFuture<?>> submitBatch = arguments -> {
+                byte[] batch = (byte[]) arguments[0];
+                deadlineFlags.add(ChangeBatch.decode(ByteBuffer.wrap(batch)).hasDeadline());
+                return replica.submitBatch(batch);
+            };
+            Function<Object[], ?> findClock = _ -> hasClock.get() ? replica.findDeadlineClock() : null;
+            try (StoreServer _ =
+                            serveReplica(replica, Map.of("findDeadlineClock", findClock, "submitBatch", submitBatch));
+                    FeatureStore store = FeatureStore.open("trimfan://" + address)) {
+                var _ = awaitResult(store.fetchRows(CANDIDATE, new long[] {0}));
+                hasClock.set(true);
+
+                awaitResult(store.writeRows(CANDIDATE, createWrites(0, 1, TestRows.GROUP)));
+            }
+            assertThat(deadlineFlags).containsOnly(true);
+        }
+    }
+
+    @Test
     void rowThatOmitsARetiredFeatureWaitsForRuleVersion2(@TempDir Path directory) throws IOException {
         Feature likes = Feature.of("likes", CANDIDATE, ValueType.INT32);
         GroupLayout layout = GroupLayout.of(new FeatureGroup(CANDIDATE, likes.group(), List.of(likes)));
@@ -128,7 +178,12 @@ final class FailedWriteTest {
             nodes.startAll();
             ShardReplica replica = nodes.getReplica(1);
             try (StoreServer _ = serveReplica(
-                            replica, "findDeadlineClock", _ -> upgraded.get() ? replica.findDeadlineClock() : null);
+                            replica,
+                            Map.of(
+                                    "findDeadlineClock",
+                                    _ -> upgraded.get() ? replica.findDeadlineClock() : null,
+                                    "supportsDeadlines",
+                                    _ -> upgraded.get()));
                     FeatureStore store = FeatureStore.open("trimfan://" + address)) {
                 CompletableFuture<?> refused = store.writeRows(CANDIDATE, omitting);
                 awaitResult(store.writeRows(CANDIDATE, createWrites(1, 1, TestRows.GROUP)));

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.TtlSource;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
@@ -20,8 +21,14 @@ import java.util.concurrent.TimeUnit;
  * New values for whole groups of one entity.
  *
  * @param ttlSecondsByGroup how long after the commit each group expires, by its name. With 0 or no entry it never does.
+ * @param ttlSource whether the client has chosen {@code ttlSecondsByGroup}
  */
-public record EntityWrite(long id, List<PackedGroup> groups, long eventTimeMillis, Map<String, Long> ttlSecondsByGroup)
+public record EntityWrite(
+        long id,
+        List<PackedGroup> groups,
+        long eventTimeMillis,
+        Map<String, Long> ttlSecondsByGroup,
+        TtlSource ttlSource)
         implements EntityEvent {
     /** The limit on {@link #getByteCount}. */
     public static final int MAX_BYTES = 16 << 20;
@@ -42,6 +49,10 @@ public record EntityWrite(long id, List<PackedGroup> groups, long eventTimeMilli
         }
         groups = List.copyOf(groups);
         ttlSecondsByGroup = Map.copyOf(ttlSecondsByGroup);
+    }
+
+    public EntityWrite(long id, List<PackedGroup> groups, long eventTimeMillis, Map<String, Long> ttlSecondsByGroup) {
+        this(id, groups, eventTimeMillis, ttlSecondsByGroup, TtlSource.REQUEST);
     }
 
     /** Creates a write that always applies and never expires. */
@@ -66,7 +77,7 @@ public record EntityWrite(long id, List<PackedGroup> groups, long eventTimeMilli
                         ttlSecondsByGroup.getOrDefault(layout.getGroup().name(), 0L))
                 .map(TimeUnit.SECONDS::toMillis)
                 .toArray();
-        return new RowChange(EntityChange.ofWrite(scope, id, row, eventTimeMillis, ttlMillis), layouts);
+        return new RowChange(EntityChange.ofWrite(scope, id, row, eventTimeMillis, ttlMillis, ttlSource), layouts);
     }
 
     static void checkSize(long id, long byteCount) {

@@ -16,6 +16,7 @@ import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.StoredEntity;
+import io.trimfan.core.change.TtlSource;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
@@ -190,6 +191,93 @@ class ChangeRuleTest {
     }
 
     @Test
+    void eventsWithTheTimeOfAnExpiredWriteApplyToALaterWriteWithoutATime() {
+        for (int firstTtlSeconds : new int[] {1, 0}) {
+            entity = StoredEntity.ABSENT;
+            applyWrite(A, 1, 10, firstTtlSeconds);
+            for (int expiryCount = 0; expiryCount < 3; expiryCount++) {
+                commitMillis += 1000;
+                applyEvent(createWrite(A, NO_EVENT_TIME, 20, 1));
+            }
+
+            assertThat(applyWrite(A, 1, 10, firstTtlSeconds)).isEqualTo(STALE_EVENT);
+            assertThat(applyUpdate(0, 29, "a_likes")).isEqualTo(STALE_EVENT);
+            applyUpdate(1, 30, "a_likes");
+            assertValues(Map.of("a_likes", 30, "a_shares", 20));
+            applyEvent(new EntityDeletion(1, START_MILLIS + 1));
+            assertThat(entity.hasRow()).isFalse();
+        }
+    }
+
+    @Test
+    void deletionWithTheTimeOfAnExpiredWriteBlocksNoOtherWrite() {
+        applyWrite(A, 1, 10, 1);
+        commitMillis += 1000;
+        applyEvent(new EntityDeletion(1, START_MILLIS + 1));
+
+        assertThat(applyWrite(A, 1, 10, 1)).isEqualTo(STALE_EVENT);
+        assertThat(applyWrite(A, 1, 30, 0)).isEqualTo(APPLIED_TO_ABSENT);
+    }
+
+    @Test
+    void redeliveredWritesAroundADeletionWithTheirTimeDoNotRestoreAnExpiredGroup() {
+        for (int firstTtlSeconds : new int[] {1, 0}) {
+            entity = StoredEntity.ABSENT;
+            for (int deliveryCount = 0; deliveryCount < 3; deliveryCount++) {
+                applyWrite(A, 1, 10, firstTtlSeconds);
+                applyEvent(new EntityDeletion(1, START_MILLIS + 1));
+                applyWrite(A, 1, 20, 1);
+                assertThat(entity.hasRow()).isEqualTo(deliveryCount == 0);
+                commitMillis += 1000;
+            }
+        }
+    }
+
+    @Test
+    void redeliveryWithAnotherDefaultTtlIsSkippedWhicheverVersionAppliedTheWrite() {
+        for (int firstVersion = 1; firstVersion <= ChangeRule.VERSION; firstVersion++) {
+            entity = StoredEntity.ABSENT;
+            ruleVersion = firstVersion;
+            applyDefaultTtlWrite(10, 1);
+            ruleVersion = ChangeRule.VERSION;
+            applyDefaultTtlWrite(11, 1);
+            commitMillis += 1000;
+
+            for (int ttlSeconds : new int[] {1, 60, 0}) {
+                assertThat(applyDefaultTtlWrite(10, ttlSeconds)).isEqualTo(STALE_EVENT);
+                assertThat(applyDefaultTtlWrite(11, ttlSeconds)).isEqualTo(STALE_EVENT);
+            }
+        }
+    }
+
+    @Test
+    void writeWithADefaultTtlAppliesAfterAnExpiryUnlessItIsARedelivery() {
+        applyWrite(A, 1, 10, 1);
+        commitMillis += 1000;
+        assertThat(applyDefaultTtlWrite(10, 2)).isEqualTo(APPLIED_TO_ABSENT);
+        commitMillis += 2000;
+        assertThat(applyDefaultTtlWrite(11, 2)).isEqualTo(APPLIED_TO_ABSENT);
+        commitMillis += 2000;
+        assertThat(applyWrite(A, 1, 11, 60)).isEqualTo(APPLIED_TO_ABSENT);
+    }
+
+    @Test
+    void ruleVersion2IgnoresTheTtlSourceAndFindsTheFingerprintsOfVersion3() {
+        applyDefaultTtlWrite(10, 1);
+        commitMillis += 1000;
+        ruleVersion = 2;
+        assertThat(applyDefaultTtlWrite(10, 1)).isEqualTo(STALE_EVENT);
+        assertThat(applyDefaultTtlWrite(10, 60)).isEqualTo(APPLIED_TO_ABSENT);
+
+        entity = StoredEntity.ABSENT;
+        applyDefaultTtlWrite(10, 1);
+        byte[] metadata = entity.metadata();
+        entity = StoredEntity.ABSENT;
+        applyWrite(A, 1, 10, 1);
+        assertThat(entity.metadata()).isEqualTo(metadata);
+    }
+
+    @Test
     void entityStaysWithinItsLimitWhenADeletionHoldsItsUpdates() {
         for (int index = 0; index < 7; index++) {
             PackedGroup group = LargeGroups.createGroup("group" + index, 30);
@@ -236,6 +324,13 @@ class ChangeRuleTest {
     @CanIgnoreReturnValue
     private ChangeOutcome applyWrite(GroupLayout layout, long offsetMillis, int value, long ttlSeconds) {
         return applyEvent(createWrite(layout, START_MILLIS + offsetMillis, value, ttlSeconds));
+    }
+
+    @CanIgnoreReturnValue
+    private ChangeOutcome applyDefaultTtlWrite(int value, long ttlSeconds) {
+        EntityWrite write = createWrite(A, START_MILLIS + 1, value, ttlSeconds);
+        return applyEvent(new EntityWrite(
+                write.id(), write.groups(), write.eventTimeMillis(), write.ttlSecondsByGroup(), TtlSource.CATALOG));
     }
 
     @CanIgnoreReturnValue

@@ -69,6 +69,10 @@ public record ChangeBatch(
         return deadlineMillis != NO_DEADLINE;
     }
 
+    public static boolean hasDeadline(byte[] encodedBatch) {
+        return encodedBatch.length > 0 && encodedBatch[0] == VERSION_WITH_DEADLINE;
+    }
+
     /** Returns what {@code change} adds to the encoded size of a batch. */
     public static int getEncodedSize(EntityChange change) {
         return CHANGE_HEADER_BYTES

@@ -13,6 +13,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
@@ -25,7 +26,7 @@ public final class ChangeRule {
      * The latest rule. A store node replays each log entry with the version that the entry names, so the results of a
      * released version must never change. See journal/rule-versions.md.
      */
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     /** How long a deletion is remembered. An older event creates no row, because it may precede a forgotten deletion. */
     public static final Duration RETENTION = Duration.ofDays(7);
@@ -171,9 +172,12 @@ public final class ChangeRule {
                 Row row = decodeRow(change.content());
                 long[] ttlMillis = new long[row.getLayouts().size()];
                 if (parameters.hasRemaining()) {
-                    parameters.asLongBuffer().get(ttlMillis);
+                    Arrays.setAll(ttlMillis, _ -> parameters.getLong());
                 }
-                yield state.applyWrite(row, eventMillis, ttlMillis);
+                TtlSource ttlSource = version >= 3 && parameters.hasRemaining()
+                        ? TtlSource.VALUES.get(parameters.get())
+                        : TtlSource.UNKNOWN;
+                yield state.applyWrite(row, eventMillis, ttlMillis, ttlSource);
             }
             case UPDATE -> {
                 long revision = parameters.getLong();

@@ -16,7 +16,10 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
 
     /** The ordinals are stored and sent, so new constants go last. */
     public enum Kind {
-        /** Replaces the groups that the content's row has. Parameters: each group's int64 time to live in milliseconds, or 0. */
+        /**
+         * Replaces the groups that the content's row has. Parameters: each group's int64 time to live in
+         * milliseconds or 0, and optionally the uint8 {@link TtlSource}, which rule versions 1 and 2 ignore.
+         */
         WRITE,
         DELETE,
         /** Stores the content as it is, for a copy or a restore, unless the store has the entity. */
@@ -51,8 +54,14 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
     /** {@code ttlMillis} has an element for each group of the row, which is 0 if the group does not expire. */
     public static EntityChange ofWrite(
             Scope scope, long id, byte[] encodedRow, long eventTimeMillis, long[] ttlMillis) {
+        return ofWrite(scope, id, encodedRow, eventTimeMillis, ttlMillis, TtlSource.REQUEST);
+    }
+
+    public static EntityChange ofWrite(
+            Scope scope, long id, byte[] encodedRow, long eventTimeMillis, long[] ttlMillis, TtlSource ttlSource) {
         ByteArrayDataOutput parameters = startParameters(eventTimeMillis);
         Arrays.stream(ttlMillis).forEach(parameters::writeLong);
+        parameters.writeByte(TtlSource.VALUES.indexOf(ttlSource));
         return new EntityChange(Kind.WRITE, scope, id, new StoredEntity(encodedRow, parameters.toByteArray()));
     }
 

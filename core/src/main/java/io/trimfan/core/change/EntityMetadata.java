@@ -52,6 +52,11 @@ final class EntityMetadata {
         return timesByGroup.computeIfAbsent(groupName, _ -> new GroupTimes());
     }
 
+    boolean hasWriteAt(String recordName, long eventMillis) {
+        GroupTimes times = timesByGroup.get(recordName);
+        return times != null && times.writeMillis == eventMillis;
+    }
+
     /** Returns when the next group expires or, without a row, when every event that these times reject is too old. */
     long getExpiryMillis(boolean hasRow) {
         if (hasRow) {

@@ -34,8 +34,10 @@ final class EntityState {
     private final Map<String, PackedGroup> groupsByName = new LinkedHashMap<>();
     private final EntityMetadata metadata;
     private final HeldUpdates heldUpdates;
+    private final ExpiredWrites expiredWrites;
     private final long commitMillis;
     private final boolean isVersion1;
+    private final boolean keepsRealWriteTimes;
     private long revision;
 
     /** Leaves out the groups that have expired. Throws {@code DATA_LOSS} if {@code metadata} has a malformed update. */
@@ -44,6 +46,8 @@ final class EntityState {
         this.commitMillis = commitMillis;
         isVersion1 = ruleVersion == 1;
         heldUpdates = isVersion1 ? new HeldUpdates() : HeldUpdates.extractFrom(metadata);
+        keepsRealWriteTimes = ruleVersion >= 3;
+        expiredWrites = keepsRealWriteTimes ? ExpiredWrites.extractFrom(metadata) : new ExpiredWrites();
         if (row != null) {
             revision = row.getRevision();
             row.copyGroups().forEach(group -> groupsByName.put(getName(group.layout()), group));
@@ -59,13 +63,15 @@ final class EntityState {
         removeGroup(groupName, times, times.writeMillis);
         times.expiryMillis = StoredEntity.NEVER;
         times.updateMillisByFeature.clear();
-        if (times.writeMillis != NO_TIME) {
-            // A tie applies, so a redelivery of the expired write would bring the group back.
+        // A tie applies, so a redelivery of the expired write would bring the group back.
+        if (keepsRealWriteTimes) {
+            expiredWrites.addGroup(groupName);
+        } else if (times.writeMillis != NO_TIME) {
             times.writeMillis++;
         }
     }
 
-    ChangeOutcome applyWrite(Row row, long eventMillis, long[] ttlMillis) {
+    ChangeOutcome applyWrite(Row row, long eventMillis, long[] ttlMillis, TtlSource ttlSource) {
         boolean existed = !groupsByName.isEmpty();
         if (isBefore(eventMillis, metadata.deletionMillis)) {
             return ChangeOutcome.DELETED;
@@ -77,7 +83,7 @@ final class EntityState {
         boolean changed = false;
         boolean partial = false;
         for (int index = 0; index < groups.size(); index++) {
-            ChangeOutcome outcome = writeGroup(groups.get(index), eventMillis, ttlMillis[index]);
+            ChangeOutcome outcome = writeGroup(groups.get(index), eventMillis, ttlMillis[index], ttlSource);
             changed |= !outcome.isSkipped();
             partial |= outcome != ChangeOutcome.APPLIED_TO_EXISTING;
         }
@@ -90,14 +96,15 @@ final class EntityState {
     }
 
     /** Returns {@code APPLIED_TO_EXISTING}, {@code APPLIED_IN_PART} or {@code STALE_EVENT}. */
-    private ChangeOutcome writeGroup(PackedGroup group, long eventMillis, long ttlMillis) {
+    private ChangeOutcome writeGroup(PackedGroup group, long eventMillis, long ttlMillis, TtlSource ttlSource) {
         String groupName = getName(group.layout());
         heldUpdates.recordWrite(groupName, eventMillis);
         GroupTimes times = metadata.getTimes(groupName);
+        long minEventMillis = times.writeMillis + (expiredWrites.hasGroup(groupName) ? 1 : 0);
         boolean replacesExpiredWrite = !isVersion1
-                && times.writeMillis == eventMillis + 1
-                && WriteFingerprints.hasOtherWriteAt(metadata, group, eventMillis, ttlMillis);
-        if (isBefore(eventMillis, times.writeMillis) && !replacesExpiredWrite) {
+                && minEventMillis == eventMillis + 1
+                && WriteFingerprints.hasOtherWriteAt(metadata, group, eventMillis, ttlMillis, ttlSource);
+        if (isBefore(eventMillis, minEventMillis) && !replacesExpiredWrite) {
             return ChangeOutcome.STALE_EVENT;
         }
         PackedGroup previous = groupsByName.put(groupName, group);
@@ -106,10 +113,11 @@ final class EntityState {
         if (eventMillis == NO_TIME) {
             return ChangeOutcome.APPLIED_TO_EXISTING;
         }
-        boolean isTie = previous != null && times.writeMillis == eventMillis;
+        boolean isTie = (previous != null || keepsRealWriteTimes) && times.writeMillis == eventMillis;
+        expiredWrites.removeGroup(groupName);
         times.writeMillis = eventMillis;
         if (!isVersion1) {
-            WriteFingerprints.recordWrite(metadata, group, eventMillis, ttlMillis, isTie);
+            WriteFingerprints.recordWrite(metadata, group, eventMillis, ttlMillis, ttlSource, isTie);
         }
         if (!keepNewerUpdates(previous, group.layout(), times)) {
             return ChangeOutcome.APPLIED_TO_EXISTING;
@@ -211,9 +219,16 @@ final class EntityState {
             GroupTimes times = metadata.getTimes(groupName);
             if (!isBefore(eventMillis, times.writeMillis)) {
                 removeGroup(groupName, times, metadata.deletionMillis);
+                times.expiryMillis = StoredEntity.NEVER;
+                times.updateMillisByFeature.clear();
             }
         }
-        metadata.timesByGroup.values().removeIf(times -> !isBefore(eventMillis, times.writeMillis));
+        // A later write may have the deletion's event time too, so the earlier ones with that time stay known.
+        boolean keepsTies = keepsRealWriteTimes && eventMillis != NO_TIME;
+        metadata.timesByGroup
+                .values()
+                .removeIf(times ->
+                        keepsTies ? times.writeMillis < eventMillis : !isBefore(eventMillis, times.writeMillis));
         if (!isVersion1 && metadata.deletionMillis < commitMillis) {
             metadata.getTimes(DELETION_COMMIT_RECORD).writeMillis = commitMillis;
         }
@@ -229,6 +244,7 @@ final class EntityState {
     }
 
     StoredEntity encode() {
+        expiredWrites.writeTo(metadata);
         heldUpdates.writeTo(metadata, commitMillis);
         if (!groupsByName.isEmpty()) {
             return new StoredEntity(RowFormat.encode(revision, List.copyOf(groupsByName.values())), metadata.encode());

@@ -21,8 +21,14 @@ public record StoredEntity(byte[] row, byte[] metadata) {
     /** The expiry time of what does not expire. */
     public static final long NEVER = Long.MAX_VALUE;
 
-    /** The limit on {@link #getByteCount} for a change that enlarges the entity. A page of a scan must fit a frame. */
+    /** The limit on {@link #getByteCount} for a change that enlarges the entity. Its row must fit a frame. */
     public static final int MAX_BYTES = 126 << 20;
+
+    /**
+     * The limit on {@link #getByteCount} in a scan or an import of the replicated store. Rule version 1 reserved no space
+     * for holding an entity's updates, so a later expiry or deletion can enlarge it by a third.
+     */
+    public static final int MAX_TRANSFER_BYTES = 240 << 20;
 
     /** The first byte of an encoding with metadata. A row starts with its format version, which is lower. */
     private static final byte METADATA_MARKER = (byte) 0x80;
@@ -72,6 +78,13 @@ public record StoredEntity(byte[] row, byte[] metadata) {
     /** Returns the first time at which {@link EntityChange#ofExpiry} changes this entity, or {@link #NEVER}. */
     public long getExpiryMillis() {
         return metadata.length == 0 ? NEVER : EntityMetadata.decode(metadata).getExpiryMillis(hasRow());
+    }
+
+    /** Omits what an expiry stores only from rule version 3 on, so that copies that different versions have swept are equal. */
+    public StoredEntity withoutExpiredWriteRecords() {
+        EntityMetadata decoded = EntityMetadata.decode(metadata);
+        ExpiredWrites.removeRecords(decoded);
+        return new StoredEntity(row, decoded.encode());
     }
 
     public long getByteCount() {

@@ -209,7 +209,7 @@ public final class StoreTransfer {
             if (result.outcome() == ChangeOutcome.MALFORMED_ENTITY) {
                 throw new TrimfanException(Code.DATA_LOSS, "its row is malformed; delete the entity");
             }
-            StoredEntity remainder = result.entity();
+            StoredEntity remainder = result.entity().withoutExpiredWriteRecords();
             return remainder.isAbsent()
                     ? 0
                     : Hashing.murmur3_128()

@@ -4,6 +4,7 @@ import static io.trimfan.root.api.ApiFixture.assertError;
 import static io.trimfan.root.api.ApiFixture.parseJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.TextFormat;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -226,6 +228,34 @@ class FeatureWriteApiTest extends AbstractApiTest {
                 .isEqualTo(200);
         assertThat(api.postJson("/v1/features/update", format.formatted("")).statusCode())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void writeThatIsRedeliveredAfterItsDefaultTtlHasChangedRestoresNothing() {
+        String format = "{\"scope\":\"user\",\"event_time_ms\":%d,\"rows\":[{\"id\":1,\"age\":%d}]}";
+        long eventMillis = System.currentTimeMillis();
+        setDefaultUserTtl(1);
+        assertThat(api.postJson("/v1/features/write", format.formatted(eventMillis, 20))
+                        .body())
+                .doesNotContain("STALE_EVENT");
+        await().atMost(Duration.ofMinutes(1)).until(() -> fetchRows(Scope.USER, 1)[0] == null);
+
+        for (int ttlSeconds : new int[] {3600, 0}) {
+            setDefaultUserTtl(ttlSeconds);
+            assertThat(api.postJson("/v1/features/write", format.formatted(eventMillis, 20))
+                            .body())
+                    .contains("STALE_EVENT");
+        }
+        assertThat(fetchRows(Scope.USER, 1)).containsOnlyNulls();
+        var _ = api.postJson("/v1/features/write", format.formatted(eventMillis, 21));
+        assertThat(fetchRows(Scope.USER, 1)).doesNotContainNull();
+    }
+
+    private void setDefaultUserTtl(int ttlSeconds) {
+        api.service.catalog = api.service.catalog.merge(api.service.catalog.parseAdditions(
+                "{\"expiry\":[{\"scope\":\"user\",\"group\":\"default\",\"ttl_s\":%d}]}"
+                        .formatted(ttlSeconds)
+                        .getBytes(UTF_8)));
     }
 
     @Test

@@ -77,7 +77,11 @@ public final class Proposals {
     /** See {@link io.trimfan.storeserver.state.ShardReplica#findDeadlineClock}. */
     public @Nullable Long findDeadlineClock() {
         OptionalLong timeMillis = monitor.getClock().findTimeMillis(System.nanoTime());
-        return stateMachine.getRuleVersion() > 1 && timeMillis.isPresent() ? timeMillis.getAsLong() : null;
+        return supportsDeadlines() && timeMillis.isPresent() ? timeMillis.getAsLong() : null;
+    }
+
+    public boolean supportsDeadlines() {
+        return stateMachine.getRuleVersion() > 1;
     }
 
     /** Throws unless the shard has started the rule version that each change needs. It never returns to an earlier one. */

@@ -2,6 +2,7 @@ package io.trimfan.storeserver.state;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.StoredEntity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -123,7 +124,7 @@ final class Database implements AutoCloseable {
                 misses.add(new CacheMiss(index, cache.getWriteCount(keys.get(index))));
             } else {
                 values[index] = value;
-                byteCount += value.length;
+                byteCount += countFetchBytes(value);
             }
         }
         if (!misses.isEmpty() && byteCount <= maxBytes) {
@@ -134,6 +135,11 @@ final class Database implements AutoCloseable {
                     Code.TOO_LARGE, "%d rows have more than the limit of %d bytes", keys.size(), maxBytes);
         }
         return values;
+    }
+
+    /** An entity that has outgrown its limit counts as one at the limit, so that a fetch can still have it. */
+    private static int countFetchBytes(byte[] value) {
+        return Math.min(value.length, StoredEntity.MAX_BYTES);
     }
 
     private record CacheMiss(int index, long writeCount) {}
@@ -150,7 +156,7 @@ final class Database implements AutoCloseable {
                 byte[] value = batch.get(index) != null ? batch.get(index) : rocks.get(missingKeys.get(index));
                 if (value != null) {
                     values[misses.get(index).index] = value;
-                    byteCount += value.length;
+                    byteCount += countFetchBytes(value);
                     cache.fillValue(missingKeys.get(index), value, misses.get(index).writeCount);
                 }
             }

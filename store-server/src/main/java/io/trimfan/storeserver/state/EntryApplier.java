@@ -190,12 +190,12 @@ final class EntryApplier {
     }
 
     /** Returns each entity's changes in order. The parts of an import are stored, and the last becomes the import. */
-    private static Collection<List<IndexedChange>> groupByEntity(Transaction transaction, ChangeBatch batch) {
+    private Collection<List<IndexedChange>> groupByEntity(Transaction transaction, ChangeBatch batch) {
         Map<EntityKey, List<IndexedChange>> changesByKey = new LinkedHashMap<>();
         for (int index = 0; index < batch.changes().size(); index++) {
             EntityChange change = batch.changes().get(index);
             EntityChange whole = change.kind() == EntityChange.Kind.IMPORT_PART
-                    ? ImportParts.addPart(transaction, Keys.ofWriter(batch.writerId()), change)
+                    ? ImportParts.addPart(transaction, Keys.ofWriter(batch.writerId()), change, ruleVersion)
                     : change;
             if (whole != null) {
                 changesByKey

@@ -15,7 +15,8 @@ final class ImportParts {
     private ImportParts() {}
 
     /** Returns the import of the whole entity if {@code change} is its last part, and otherwise null. */
-    static @Nullable EntityChange addPart(Transaction transaction, byte[] writerKey, EntityChange change) {
+    static @Nullable EntityChange addPart(
+            Transaction transaction, byte[] writerKey, EntityChange change, int ruleVersion) {
         ImportPart part = ImportPart.decode(change);
         if (part.index() == 0) {
             deleteParts(transaction, writerKey);
@@ -25,13 +26,14 @@ final class ImportParts {
             return null;
         }
         List<byte[]> parts = new ArrayList<>();
+        int maxBytes = ruleVersion >= 3 ? StoredEntity.MAX_TRANSFER_BYTES : StoredEntity.MAX_BYTES;
         long byteCount = 0;
         for (int index = 0; index < part.count(); index++) {
             byte[] bytes = transaction.readValue(Keys.ofImportPart(writerKey, index));
-            if (bytes == null || byteCount > StoredEntity.MAX_BYTES) {
+            if (bytes == null || byteCount > maxBytes) {
                 throw invalidArgument(
                         "the import of %s id=%d lacks part %d, or has more than %d bytes",
-                        change.scope(), change.id(), index, StoredEntity.MAX_BYTES);
+                        change.scope(), change.id(), index, maxBytes);
             }
             parts.add(bytes);
             byteCount += bytes.length;

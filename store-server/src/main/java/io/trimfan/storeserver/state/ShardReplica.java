@@ -73,7 +73,10 @@ public interface ShardReplica {
     /** Never fails or blocks. */
     NodeStatus getStatus();
 
-    /** Returns the shard's time in milliseconds, or null unless it takes batches with a deadline. Never blocks. */
+    /** Whether the shard takes batches with a deadline, as it does from rule version 2 on. Never blocks. */
+    boolean supportsDeadlines();
+
+    /** Returns the shard's time in milliseconds, or null unless it is known and {@link #supportsDeadlines}. Never blocks. */
     @Nullable
     Long findDeadlineClock();
 

@@ -46,6 +46,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
 
     private static final int MAX_REQUEST_BYTES = ChangeBatch.MAX_BYTES + Integer.BYTES;
     private static final long MAX_INLINE_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int MIN_PROTOCOL_VERSION_WITH_DEADLINES = 3;
     private static final int CHANGE_PAGE_SIZE = 4096;
     private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(8 << 20, 16 << 20);
 
@@ -230,6 +231,12 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
             throw new TrimfanException(
                     Code.PERMISSION_DENIED,
                     "a write requires the same write token in the client's and the node's credentials");
+        }
+        // The client had no shard time when it sent the batch, and may have reported its failure since.
+        if (protocolVersion >= MIN_PROTOCOL_VERSION_WITH_DEADLINES
+                && !ChangeBatch.hasDeadline(batch)
+                && replica.supportsDeadlines()) {
+            throw new TrimfanException(Code.UNAVAILABLE, "a batch has no deadline, which the shard requires");
         }
         return replica.submitBatch(batch).thenApply(commit -> new Reply.Committed(commit.index(), commit.outcomes()));
     }

@@ -7,6 +7,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
 import io.trimfan.node.TlsFiles;
@@ -14,7 +15,6 @@ import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.wire.Request;
 import io.trimfan.store.wire.StoreFrameDecoder;
 import io.trimfan.store.wire.StoreMessage;
-import io.trimfan.transport.Frame;
 import io.trimfan.transport.Scheduler;
 import io.trimfan.transport.netty.EventLoopScheduler;
 import io.trimfan.transport.netty.EventLoops;
@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class NodeConnector implements AutoCloseable {
     private static final int FALLBACK_PROTOCOL_VERSION = 2;
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+    /** A page of a scan has up to 1 MiB of other entities before its largest. */
+    private static final int MAX_REPLY_BYTES = StoredEntity.MAX_TRANSFER_BYTES + (2 << 20);
+
     private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(16 << 20, 32 << 20);
 
     private final Request.Hello hello;
@@ -98,7 +102,7 @@ final class NodeConnector implements AutoCloseable {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), address.getHost(), address.getPort()));
         }
         NodeConnection connection = new NodeConnection(address, channel, scheduler::getNanoTime);
-        StoreFrameDecoder.install(channel, () -> Frame.MAX_BODY_LENGTH, connection);
+        StoreFrameDecoder.install(channel, () -> MAX_REPLY_BYTES, connection);
         var _ = scheduler.eventLoop().register(channel).syncUninterruptibly();
         Throwable failure = channel.connect(peer).awaitUninterruptibly().cause();
         if (failure != null) {

@@ -96,14 +96,14 @@ final class ReplicatedWriter implements ChangeWriter {
 
     /** Another kind of store may hold a larger entity from an earlier release, but a node could not send it. */
     private static void checkSize(EntityChange change) {
-        if (change.content().getByteCount() > StoredEntity.MAX_BYTES) {
+        if (change.content().getByteCount() > StoredEntity.MAX_TRANSFER_BYTES) {
             throw new TrimfanException(
                     Code.TOO_LARGE,
                     "%s id=%d has %d bytes, above the replicated store's limit of %d",
                     change.scope(),
                     change.id(),
                     change.content().getByteCount(),
-                    StoredEntity.MAX_BYTES);
+                    StoredEntity.MAX_TRANSFER_BYTES);
         }
     }
 

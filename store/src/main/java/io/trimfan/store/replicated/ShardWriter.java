@@ -171,7 +171,8 @@ final class ShardWriter {
             if (time == null) {
                 time = pool.findShardTime(shard);
             }
-            // A missing time implies rule version 1, which has no deadlines, only on a node that applies new entries.
+            // A node with rule version 2 refuses a batch without a deadline, but one that lags may not know of that
+            // version.
             if (time == null && !target.getStatus().writable()) {
                 var _ = target.sendRequest(new Request.ReadStatus());
                 acceptFailure(target.createFailure(
@@ -189,6 +190,10 @@ final class ShardWriter {
                             batch.layouts(),
                             batch.changes())
                     .encode();
+            if (time == null && lastFailure != null) {
+                // A shard that has started rule version 2 since the last status refuses the batch.
+                var _ = target.sendRequest(new Request.ReadStatus());
+            }
             var _ = target.sendRequest(new Request.Write(bytes)).whenComplete((reply, failure) -> {
                 if (failure == null) {
                     lastCommittingReplica = target;

@@ -14,6 +14,9 @@ import java.util.function.IntSupplier;
 public final class StoreFrameDecoder extends ByteToMessageDecoder {
     private static final int READ_SIZE = 256 << 10;
 
+    /** Netty enlarges a larger buffer by 4 MiB at a time, so receiving a frame would take quadratic time. */
+    private static final int MAX_LINEAR_GROWTH_BYTES = 8 << 20;
+
     private final IntSupplier maxBodyLength;
 
     private StoreFrameDecoder(IntSupplier maxBodyLength) {
@@ -35,6 +38,8 @@ public final class StoreFrameDecoder extends ByteToMessageDecoder {
         Frame frame = Frame.read(input, maxBodyLength.getAsInt());
         if (frame != null) {
             output.add(StoreCodec.decode(frame));
+        } else if (input.readableBytes() > MAX_LINEAR_GROWTH_BYTES && input.writableBytes() < READ_SIZE) {
+            input.ensureWritable(input.readableBytes() / 2);
         }
     }
 }

@@ -8,6 +8,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.change.TtlSource;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
@@ -50,6 +51,7 @@ public final class WriteBatch {
     // Only for REPLACE. There is one writer per layout.
     private final List<GroupWriter> writers = new ArrayList<>();
     private final Map<String, Long> ttlSecondsByGroup;
+    private final TtlSource ttlSource;
     private final boolean hasDefaultTtl;
 
     // Only for UPDATE.
@@ -71,6 +73,7 @@ public final class WriteBatch {
                 : catalog.selectGroups(scope, groupNames);
         layouts = groups.stream().map(WriteBatch::getLayout).toList();
         ttlSecondsByGroup = catalog.resolveTtls(groups, ttlSeconds);
+        ttlSource = ttlSeconds == null ? TtlSource.CATALOG : TtlSource.REQUEST;
         hasDefaultTtl = mode == Mode.REPLACE && ttlSeconds == null && !ttlSecondsByGroup.isEmpty();
         if (mode == Mode.REPLACE) {
             layouts.forEach(layout -> writers.add(new GroupWriter(layout, catalog.getRetiredNames())));
@@ -118,7 +121,11 @@ public final class WriteBatch {
             updatedValues = new HashMap<>();
         } else {
             EntityWrite write = new EntityWrite(
-                    entityId, writers.stream().map(GroupWriter::finish).toList(), eventTimeMillis, ttlSecondsByGroup);
+                    entityId,
+                    writers.stream().map(GroupWriter::finish).toList(),
+                    eventTimeMillis,
+                    ttlSecondsByGroup,
+                    ttlSource);
             packedBytes += write.getByteCount();
             if (packedBytes > ApiLimits.MAX_PACKED_WRITE_BYTES) {
                 throw new TrimfanException(
