@@ -6,8 +6,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
- * Records which database a write-ahead log belongs to, because SQLite applies it to any file of that name. The record has
- * the inode numbers of both, so it does not apply to a copy of the whole directory.
+ * Records which database a write-ahead log belongs to, because SQLite applies it to any file of that name. The record
+ * identifies both files, so it does not apply to a copy of the whole directory.
  */
 final class WalOwner {
     private WalOwner() {}
@@ -17,7 +17,7 @@ final class WalOwner {
         deleteStaleRecord(file);
         try {
             String record = Files.readString(getRecordFile(file));
-            if (record.startsWith(readInode(getWalFile(file)) + " ")
+            if (record.startsWith(identifyFile(getWalFile(file)) + " ")
                     && !record.equals(createRecord(file))
                     && Files.size(file) > 0) {
                 throw new IOException(
@@ -61,12 +61,12 @@ final class WalOwner {
     }
 
     private static String createRecord(Path file) throws IOException {
-        return readInode(getWalFile(file)) + " " + readInode(file);
+        return identifyFile(getWalFile(file)) + " " + identifyFile(file);
     }
 
-    /** Unlike a file key, this has no device number, which can change with each mount. */
-    private static Object readInode(Path path) throws IOException {
-        return Files.getAttribute(path, "unix:ino");
+    /** Inode numbers are reused, and the device number of a file key can change with each mount. */
+    private static String identifyFile(Path path) throws IOException {
+        return Files.getAttribute(path, "unix:ino") + "@" + Files.getAttribute(path, "creationTime");
     }
 
     private static Path getWalFile(Path file) throws IOException {

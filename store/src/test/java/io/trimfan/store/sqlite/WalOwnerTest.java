@@ -1,0 +1,50 @@
+package io.trimfan.store.sqlite;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Where the file system gives a new file the inode number of the one just deleted, as ext4 does, only its creation time differs. */
+class WalOwnerTest {
+    private Path file;
+    private Path walFile;
+
+    @BeforeEach
+    void createFilesOfAKilledProcess(@TempDir Path directory) throws IOException {
+        file = Files.writeString(directory.resolve("live.db"), "rows");
+        walFile = Files.writeString(directory.resolve("live.db-wal"), "changes");
+        WalOwner.recordOwner(file);
+    }
+
+    @Test
+    void databaseThatIsDeletedAndRestoredIsRefused() throws IOException {
+        recreateFile(file);
+
+        assertThatThrownBy(() -> WalOwner.checkOwner(file)).hasMessageContaining("live.db-wal is the log of");
+    }
+
+    @Test
+    void copyWhoseLogHasTheSameInodeNumberIsAccepted() throws IOException {
+        recreateFile(walFile);
+        Files.move(Files.copy(file, file.resolveSibling("copy")), file, REPLACE_EXISTING);
+
+        assertThatNoException().isThrownBy(() -> WalOwner.checkOwner(file));
+    }
+
+    private static void recreateFile(Path path) throws IOException {
+        byte[] content = Files.readAllBytes(path);
+        Object creationTime = Files.getAttribute(path, "creationTime");
+        // The file system's clock has ticks of some milliseconds.
+        while (Files.getAttribute(path, "creationTime").equals(creationTime)) {
+            Files.delete(path);
+            Files.write(path, content);
+        }
+    }
+}
