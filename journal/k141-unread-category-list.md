@@ -3,11 +3,11 @@
 Found by an independent tester (a model) of model import and feature files. `model deploy` refused a verified LightGBM version for the "category codes" of a plain count. Since K27 the
 check compares every list that a column can have. Its catalog had only the signature, so a string column that no tree reads was not known to have the list.
 
-The check now uses the cluster's catalog. An unread categorical column that the catalog lacks takes a string list if it has that list's last code. If no
+The check now uses the cluster's catalog. A guess for columns that the catalog lacks caused [K203](k203-unread-column-hides-code-change.md), and is deleted. If no
 assignment fits these types, they are ignored, so that they cannot turn the check off.
 
-Tests: `CategoryConflictTest.listOfUnreadCategoricalColumnIsNotComparedForCount` and `unreadStringFeatureWithoutListHidesNoConflict`. Cost: a read of the catalog.
-An unread column of plain integers in `categorical_feature` can take the list of an ordered category of equal size, unless `--category-columns` names that.
+Tests: `CategoryConflictTest.listOfUnreadStringFeatureIsNotComparedForCount` and `unreadStringFeatureWithoutListHidesNoConflict`. Cost: a read of the catalog.
+
 
 ## Integer lists
 

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -158,16 +157,13 @@ final class PandasCategories {
         };
         CategoryAssignments assignments =
                 new CategoryAssignments(lists, columns, catalog, Set.of(), /* storesCodes= */ true);
-        List<LightGbmColumn> unreadColumns = columns.stream()
-                .filter(column -> !readColumns.contains(column.index()))
-                .toList();
-        unreadColumns.stream()
-                .filter(column -> catalog.findFeature(column.name()) == null && hasExactStringList(column, isPlausible))
-                .forEach(column -> assignments.setStringColumn(column.index(), true));
+
         BitSet[] possibleColumns = assignments.findPossibleColumns(isPlausible);
         if (!lists.isEmpty() && possibleColumns[0].isEmpty()) {
             // Publication does not check the types of unread columns, so training may have had others.
-            unreadColumns.forEach(column -> assignments.setStringColumn(column.index(), false));
+            columns.stream()
+                    .filter(column -> !readColumns.contains(column.index()))
+                    .forEach(column -> assignments.setStringColumn(column.index(), false));
             possibleColumns = assignments.findPossibleColumns(isPlausible);
         }
         ImmutableSetMultimap.Builder<String, List<String>> listsByName = ImmutableSetMultimap.builder();
@@ -179,14 +175,6 @@ final class PandasCategories {
             }
         }
         return listsByName.build();
-    }
-
-    private boolean hasExactStringList(LightGbmColumn column, BiPredicate<Integer, LightGbmColumn> isPlausible) {
-        return column.kind() == Kind.CATEGORICAL
-                && IntStream.range(0, lists.size())
-                        .anyMatch(index -> column.maxCode() == lists.get(index).size() - 1
-                                && CategoryLists.hasStrings(lists.get(index))
-                                && isPlausible.test(index, column));
     }
 
     /** Returns each column's list of strings under the usual assignments. */

@@ -82,11 +82,12 @@ class CategoryConflictTest {
     }
 
     @Test
-    void listOfUnreadCategoricalColumnIsNotComparedForCount() {
+    void listOfUnreadStringFeatureIsNotComparedForCount() {
+        Catalog catalog = Catalog.of(List.of(Feature.of("media", Scope.CANDIDATE, ValueType.STRING)));
         String model =
                 "tree\nfeature_names=media count\nfeature_infos=%s [0:1]\nend of trees\npandas_categorical:[[%s]]\n";
-        StringCategories original = readModel(model.formatted("-1:0:1", "'photo','video'"), Catalog.EMPTY);
-        StringCategories shifted = readModel(model.formatted("-1:0:1:2", "'carousel','photo','video'"), Catalog.EMPTY);
+        StringCategories original = readModel(model.formatted("-1:0:1", "'photo','video'"), catalog);
+        StringCategories shifted = readModel(model.formatted("-1:0:1:2", "'carousel','photo','video'"), catalog);
 
         assertThat(shifted.findConflict("count", original)).isNull();
     }
@@ -100,6 +101,17 @@ class CategoryConflictTest {
         assertThat(readModel(model.formatted("'a','b'"), catalog)
                         .findConflict("media", readModel(model.formatted("'b','a'"), catalog)))
                 .isNotNull();
+    }
+
+    @Test
+    void unreadCategoricalColumnHidesNoConflict() {
+        Catalog catalog = Catalog.of(List.of(Feature.of("media", Scope.CANDIDATE, ValueType.INT32)));
+        String model =
+                "tree\nfeature_names=media promoted\nfeature_infos=%s -1:0:1\nend of trees\npandas_categorical:[[%s]]\n";
+        StringCategories original = readModel(model.formatted("-1:0:1", "'photo','video'"), catalog);
+        StringCategories shifted = readModel(model.formatted("-1:0:1:2", "'carousel','photo','video'"), catalog);
+
+        assertThat(shifted.findConflict("media", original)).isNotNull();
     }
 
     private static StringCategories readModel(String model, Catalog catalog) {
