@@ -93,12 +93,6 @@ final class NodeMonitor implements AutoCloseable {
                 : latest;
     }
 
-    /** True until a poll has shown that the server has no eviction policy. */
-    boolean mayEvictKeys() {
-        ServerInfo info = proof.info;
-        return info == null || info.hasEvictionPolicy();
-    }
-
     /** Returns a proof that has not expired, or fails. It waits for a poll only if that is likely to succeed. */
     CompletableFuture<Proof> getCurrentProof() {
         Proof latest = proof;

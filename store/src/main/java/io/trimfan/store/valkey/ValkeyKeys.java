@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The key space. The text in braces has no meaning, but existing stores have it. */
 final class ValkeyKeys {
@@ -68,9 +69,12 @@ final class ValkeyKeys {
 
     /** Decodes the values of {@link #encodeEntityKeys}. */
     static List<StoredEntity> decodeEntities(List<KeyValue<byte[], byte[]>> values) {
+        return decodeValues(Lists.transform(values, value -> value.getValueOrElse(null)));
+    }
+
+    static List<StoredEntity> decodeValues(List<byte @Nullable []> values) {
         return Lists.partition(values, 2).stream()
-                .map(parts -> StoredEntity.ofParts(
-                        parts.getFirst().getValueOrElse(null), parts.getLast().getValueOrElse(null)))
+                .map(parts -> StoredEntity.ofParts(parts.getFirst(), parts.getLast()))
                 .toList();
     }
 

@@ -36,9 +36,9 @@ final class ValkeyRead {
     /** Valkey prefetches the memory of 16 keys at a time, and of only the first 16 of one command. */
     private static final int KEYS_PER_MGET = 16;
 
-    private static final byte[] SCRIPT = LuaScripts.loadScript("read-entities.lua");
+    static final byte[] SCRIPT = LuaScripts.loadScript("read-entities.lua");
 
-    private final boolean serverEvicts;
+    private final boolean mayHaveEvictedKeys;
     private final long requiredEpoch;
     private final byte[][] keys;
     private final byte[][] rows;
@@ -79,9 +79,9 @@ final class ValkeyRead {
         public void set(long value) {}
     }
 
-    private ValkeyRead(Scope scope, long[] ids, boolean serverEvicts, long requiredEpoch) {
+    private ValkeyRead(Scope scope, long[] ids, boolean mayHaveEvictedKeys, long requiredEpoch) {
         this.requiredEpoch = requiredEpoch;
-        this.serverEvicts = serverEvicts;
+        this.mayHaveEvictedKeys = mayHaveEvictedKeys;
         keys = ValkeyKeys.encodeEntityKeys(EntityKey.listKeys(scope, ids));
         rows = new byte[ids.length][];
         metadata = new byte[ids.length][];
@@ -90,10 +90,7 @@ final class ValkeyRead {
     static CompletableFuture<EncodedRows> readRows(
             ValkeyNode node, Purpose purpose, Scope scope, long[] ids, long timeMillis) {
         ValkeyRead attempt = new ValkeyRead(
-                scope,
-                ids,
-                node.isRebuildable() && node.getMonitor().mayEvictKeys(),
-                node.getHistory().getRequiredEpoch());
+                scope, ids, node.isRebuildable(), node.getHistory().getRequiredEpoch());
         long startNanos = System.nanoTime();
         Supplier<CompletableFuture<Void>> read = () -> node.getProvenConnection(purpose)
                 .thenCompose(connection -> attempt.readServer(connection, node::requestPoll));
@@ -179,11 +176,11 @@ final class ValkeyRead {
 
     private AsyncCommand<byte[], byte[], ?> createCommand(List<Integer> indexes) {
         CommandArgs<byte[], byte[]> arguments = new CommandArgs<>(ByteArrayCodec.INSTANCE);
-        if (serverEvicts) {
+        if (mayHaveEvictedKeys) {
             arguments.add(SCRIPT).add(indexes.size());
         }
         indexes.forEach(index -> arguments.addKey(keys[index]));
-        return new AsyncCommand<>(
-                new Command<>(serverEvicts ? CommandType.EVAL : CommandType.MGET, new RowsOutput(indexes), arguments));
+        return new AsyncCommand<>(new Command<>(
+                mayHaveEvictedKeys ? CommandType.EVAL : CommandType.MGET, new RowsOutput(indexes), arguments));
     }
 }

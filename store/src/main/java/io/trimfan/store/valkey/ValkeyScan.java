@@ -7,6 +7,8 @@ import com.google.common.primitives.Bytes;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanIterator;
+import io.lettuce.core.ScriptOutputType;
+import io.lettuce.core.cluster.api.sync.RedisAdvancedClusterCommands;
 import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -151,7 +153,11 @@ public final class ValkeyScan implements StoreScan {
         while (offset < ids.length && ids[offset] <= keys.getLast().id()) {
             offset++;
         }
-        List<StoredEntity> entities = ValkeyKeys.decodeEntities(commands.mget(ValkeyKeys.encodeEntityKeys(keys)));
+        byte[][] encodedKeys = ValkeyKeys.encodeEntityKeys(keys);
+        // A script cannot read keys of several slots, and only a standalone server has marked keys.
+        List<StoredEntity> entities = commands instanceof RedisAdvancedClusterCommands
+                ? ValkeyKeys.decodeEntities(commands.mget(encodedKeys))
+                : ValkeyKeys.decodeValues(commands.eval(ValkeyRead.SCRIPT, ScriptOutputType.MULTI, encodedKeys));
         List<EntityChange> page = IntStream.range(0, keys.size())
                 .filter(index -> !entities.get(index).isAbsent())
                 .mapToObj(index -> EntityChange.ofImport(scope, keys.get(index).id(), entities.get(index)))

@@ -3,7 +3,7 @@
 -- KEYS  per entity: the keys of its row and its metadata
 local values = redis.call('MGET', unpack(KEYS))
 for i = 1, #KEYS, 2 do
-  if values[i] and not values[i + 1] and redis.call('PTTL', KEYS[i]) >= 0 then
+  if values[i] and not values[i + 1] and redis.call('PTTL', KEYS[i]) > 1e15 then
     values[i] = false
   end
 end

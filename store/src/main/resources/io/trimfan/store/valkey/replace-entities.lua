@@ -13,12 +13,13 @@
 -- attempt. Otherwise a slow writer would never win against a stream of fast ones.
 --
 -- A server may evict only one of an entity's two keys. So there, both have a time to live, which marks each as one of two. It
--- never elapses, because the row's key holds all groups. See read-entities.lua.
+-- never elapses, because the row's key holds all groups. Its size tells it from any other time to live, and it counts under every
+-- policy, since that may have changed. See read-entities.lua.
 local NEVER_MILLIS = '9000000000000000'
 local evicts = ARGV[3] == 'true'
 
 local function deleteOrphan(key, otherKey)
-  if redis.call('PTTL', key) >= 0 and redis.call('EXISTS', otherKey) == 0 then
+  if redis.call('PTTL', key) > 1e15 and redis.call('EXISTS', otherKey) == 0 then
     redis.call('DEL', key)
   end
 end
@@ -39,10 +40,8 @@ local replaced = {}
 for i = 1, (#ARGV - 3) / 5 do
   local rowKey, metadataKey, leaseKey = unpack(KEYS, 3 * i, 3 * i + 2)
   local oldHeader, oldMetadata, row, metadata, expiry = unpack(ARGV, 5 * i - 1, 5 * i + 3)
-  if evicts then
-    deleteOrphan(rowKey, metadataKey)
-    deleteOrphan(metadataKey, rowKey)
-  end
+  deleteOrphan(rowKey, metadataKey)
+  deleteOrphan(metadataKey, rowKey)
   local lease = redis.call('GET', leaseKey)
   if lease and tonumber(lease) < tonumber(ARGV[1]) then
     replaced[i] = 0

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.FeatureStoreContract;
+import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +65,32 @@ class ValkeyEvictionTest extends ValkeySafetyFixture {
         server.runCommand("DEL trimfan:candidate:1");
 
         assertThat(writeEvent(nowMillis - 1000, Map.of())).isEqualTo(fetchRevision(1));
+    }
+
+    @Test
+    void scanOmitsRowWithoutItsMetadata() throws IOException {
+        writeEvent(EntityEvent.NO_EVENT_TIME, Map.of("tags", 3600L));
+        writeRow(2);
+        server.runCommand("DEL trimfan:metadata:candidate:1");
+        server.runCommand("EXPIRE trimfan:candidate:2 3600");
+
+        try (StoreScan scan = store.openScan()) {
+            assertThat(scan.readEntities()).extracting(EntityChange::id).containsExactly(2L);
+        }
+    }
+
+    @Test
+    void rowWithoutItsMetadataStaysLostAfterThePolicyChanges() throws IOException {
+        writeEvent(EntityEvent.NO_EVENT_TIME, Map.of("tags", 3600L));
+        server.runCommand("DEL trimfan:metadata:candidate:1");
+        server.runCommand("CONFIG SET maxmemory-policy noeviction");
+        reopenStore(server.getUri() + "?durability=rebuildable");
+        writeRow(2);
+
+        assertThat(awaitResult(startFetch(1))).containsOnlyNulls();
+        awaitResult(store.writeRows(CANDIDATE, FeatureStoreContract.createWrites(1, 1, createGroup("profile"))));
+        assertThat(awaitResult(startFetch(1))[0].getLayouts())
+                .containsExactly(createGroup("profile").layout());
     }
 
     @CanIgnoreReturnValue
