@@ -55,6 +55,11 @@ class ReleaseArchiveTest {
             assertThat(runScript("TRIMFAN_PORT=many bin/trimfan " + role).stderr())
                     .contains("'many' is not an int");
         }
+        for (String megabytes : List.of("2_048", "'2048'")) {
+            Files.writeString(directory.resolve("root.yaml"), "cache_megabytes: " + megabytes);
+            assertThat(runScript("TRIMFAN_ROOT_JAVA_OPTIONS=-XX:+PrintCommandLineFlags bin/trimfan root --config root.yaml").stdout())
+                    .contains("ErgoHeapSizeLimit=" + (5120L << 20));
+        }
     }
 
     private List<String> findBrokenLinks() throws IOException {
