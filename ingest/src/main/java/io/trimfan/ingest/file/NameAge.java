@@ -5,11 +5,13 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Tells whether two paths show which file is newer: by a timestamp that starts with its year, or by one sequence number. */
 final class NameAge {
@@ -17,7 +19,17 @@ final class NameAge {
     private static final Pattern NUMBER_WITH_EXTENSION = Pattern.compile("\\d+(\\.\\D.*)?");
     private static final String MONTH = "(0?[1-9]|1[0-2])";
     private static final String DAY = "(0?[1-9]|[12]\\d|3[01])";
-    private static final String TIME_OF_DAY = "([-_ T.]([01]?\\d|2[0-3])([-_:.]?[0-5]\\d){0,2}(\\d{3}){0,3})?";
+    private static final String TIME_OF_DAY =
+            "([-_ T.](([01]\\d|2[0-3])(([-_:.]?[0-5]\\d){1,2}(\\d{3}){0,3})?|\\d([-_:.][0-5]\\d){0,2}))?";
+    private static final Pattern UTC_OFFSET =
+            Pattern.compile("\\+\\d\\d(:?\\d\\d)?|(?<=(:\\d\\d|T\\d{4,6})(\\.\\d{1,9})?)-\\d\\d(:?\\d\\d)?");
+    private static final Pattern TWELVE_HOUR_CLOCK = Pattern.compile("(?i)\\d\\h?[ap]m(?![a-z])");
+    private static final Pattern MONTH_NAME =
+            Pattern.compile("(?i)(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec).*");
+
+    /** Log rotation gives the older file the higher number. */
+    private static final Pattern ROTATED_NAME =
+            Pattern.compile("(?i)\\.(csv|tsv|jsonl?|ndjson|txt|log|parquet|gz|zst)\\.\\d+(\\.\\D+)?$");
 
     /** A year, optionally with the finer units, or a Unix time. In {@code top2000-01-02-27}, the year is 27. */
     private static final Pattern TIMESTAMP = Pattern.compile("(?<!\\d)((19|20)\\d\\d("
@@ -65,6 +77,7 @@ final class NameAge {
         if ((PartitionValue.parse(name) != null && findUnit(name).isEmpty())
                 || !hasSamePattern(name, otherName)
                 || compareFirstDifference(name, otherName) >= 0
+                || mayUtcOffsetsReverseOrder(name, otherName)
                 || hasDescendingTimestamp(
                         String.join("/", remainder), String.join("/", otherRemainder), FULL_DATE_LENGTH)) {
             return false;
@@ -75,7 +88,9 @@ final class NameAge {
         String number = numbers.get(numberIndex);
         String otherNumber = otherNumbers.get(numberIndex);
         if (isInTimestamp(name, numberIndex) && isInTimestamp(otherName, numberIndex)) {
-            return number.length() == otherNumber.length() || otherNumber.length() <= 2;
+            return (number.length() == otherNumber.length() || otherNumber.length() <= 2)
+                    && !(otherNumber.startsWith("12")
+                            && TWELVE_HOUR_CLOCK.matcher(name).find());
         }
         // No later number may outweigh a sequence number, as the month does in 31-01-27.
         return SEQUENCE_NUMBER.matcher(number).matches()
@@ -84,10 +99,26 @@ final class NameAge {
                         .allMatch(laterIndex -> numbers.get(laterIndex).equals(otherNumbers.get(laterIndex))
                                 || (isInTimestamp(name, laterIndex) && isInTimestamp(otherName, laterIndex)))
                 && !hasDescendingTimestamp(name, otherName, 0)
+                && !ROTATED_NAME.matcher(name).find()
                 && !mayWrapAround(
                         first.subList(0, index), name, Integer.parseInt(number), Integer.parseInt(otherNumber))
                 && !mayStartWithDay(first, second, index)
                 && !isContradictedBelow(remainder, otherRemainder);
+    }
+
+    /** Whether the names have different offsets, and dates that are less than two days apart. */
+    private static boolean mayUtcOffsetsReverseOrder(String name, String otherName) {
+        if (listMatches(UTC_OFFSET, name).equals(listMatches(UTC_OFFSET, otherName))) {
+            return false;
+        }
+        List<Long> days = Stream.of(name, otherName)
+                .flatMap(text -> listTimestamps(text, FULL_DATE_LENGTH).stream().limit(1))
+                .map(digits -> LocalDate.of(Integer.parseInt(digits, 0, 4, 10), 1, 1)
+                                .plusMonths(Long.parseLong(digits, 4, 6, 10) - 1)
+                                .toEpochDay()
+                        + Long.parseLong(digits, 6, 8, 10))
+                .toList();
+        return days.size() < 2 || days.getLast() - days.getFirst() < 2;
     }
 
     private static boolean mayWrapAround(List<String> parentNames, String name, int number, int otherNumber) {
@@ -106,10 +137,15 @@ final class NameAge {
         return DIGITS.matcher(names.get(index)).matches()
                 && names.subList(yearIndex, index).stream().noneMatch(TIMESTAMP.asPredicate())
                 && IntStream.range(index + 1, Math.min(names.size(), otherNames.size()))
-                        .anyMatch(laterIndex -> NUMBER_WITH_EXTENSION
-                                        .matcher(names.get(laterIndex))
-                                        .matches()
-                                && compareFirstDifference(names.get(laterIndex), otherNames.get(laterIndex)) > 0);
+                        .anyMatch(laterIndex -> mayBeLaterUnit(names.get(laterIndex), otherNames.get(laterIndex)));
+    }
+
+    private static boolean mayBeLaterUnit(String name, String otherName) {
+        return NUMBER_WITH_EXTENSION.matcher(name).matches()
+                ? compareFirstDifference(name, otherName) > 0
+                : MONTH_NAME.matcher(name).matches()
+                        && MONTH_NAME.matcher(otherName).matches()
+                        && !hasSamePattern(name, otherName);
     }
 
     /** Whether a name that may be a coarser unit follows the first ones, as in {@code day=31/month=1}, and descends. */
@@ -119,24 +155,26 @@ final class NameAge {
             String name = names.get(index);
             String otherName = otherNames.get(index);
             int laterUnitIndex = TIME_UNITS.indexOf(findUnit(name));
-            boolean mayBeCoarser = (laterUnitIndex >= 0 && (unitIndex < 0 || laterUnitIndex < unitIndex))
-                    || TIMESTAMP.matcher(name).find();
-            if (mayBeCoarser
-                    && hasSamePattern(name, otherName)
-                    && (compareFirstDifference(name, otherName) > 0 || hasDescendingTimestamp(name, otherName, 0))) {
+            boolean isCoarserUnit = laterUnitIndex >= 0 && (unitIndex < 0 || laterUnitIndex < unitIndex);
+            boolean mayDescend = !hasSamePattern(name, otherName)
+                    ? isCoarserUnit
+                    : (isCoarserUnit || TIMESTAMP.matcher(name).find())
+                            && (compareFirstDifference(name, otherName) > 0
+                                    || hasDescendingTimestamp(name, otherName, 0));
+            if (mayDescend) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Compares the corresponding timestamps of two texts, among those with at least {@code minLength} digits. */
+    /** Compares the units that the corresponding timestamps of two texts share, among those with at least {@code minLength} digits. */
     private static boolean hasDescendingTimestamp(String text, String otherText, int minLength) {
         return Streams.zip(
                         listTimestamps(text, minLength).stream(),
                         listTimestamps(otherText, minLength).stream(),
-                        String::compareTo)
-                .anyMatch(direction -> direction > 0);
+                        (digits, otherDigits) -> digits.compareTo(otherDigits) > 0 && !digits.startsWith(otherDigits))
+                .anyMatch(isDescending -> isDescending);
     }
 
     /** Returns the digits of each timestamp, with two per unit after the year. */
@@ -179,7 +217,11 @@ final class NameAge {
     }
 
     private static List<String> listNumbers(String name) {
-        return DIGITS.matcher(name).results().map(MatchResult::group).toList();
+        return listMatches(DIGITS, name);
+    }
+
+    private static List<String> listMatches(Pattern pattern, String name) {
+        return pattern.matcher(name).results().map(MatchResult::group).toList();
     }
 
     /** Compares the first numbers whose texts differ, or returns 0. */
