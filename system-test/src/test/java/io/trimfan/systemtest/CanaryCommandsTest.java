@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Canaries on a cluster with two roots and two leaves. */
 class CanaryCommandsTest {
@@ -108,7 +107,6 @@ class CanaryCommandsTest {
     }
 
     @Test
-    @ExpectedToFail("K83: only the roots' memory holds the figures of a verdict")
     void failedCanaryIsNotPromotedAfterEveryRootRestarts() {
         startCanary("not-backfilled", "--percent=50");
         waitForVerdict("fail");
@@ -123,7 +121,13 @@ class CanaryCommandsTest {
                         .path("warnings")
                         .isEmpty());
 
-        cluster.tryCommand("rollout", "promote", "click").assertFailure("--force");
+        cluster.tryCommand("rollout", "promote", "click").assertFailure("a root started during the canary", "--force");
+
+        // The restarted roots observe a later canary from its start.
+        cluster.runCommand("rollout", "rollback", "click");
+        startCanary("identical", "--user-percent=50");
+        assertThat(cluster.runCommand("rollout", "promote", "click", "--json").stdout())
+                .contains("inconclusive");
     }
 
     @Test

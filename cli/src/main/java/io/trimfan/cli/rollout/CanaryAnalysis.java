@@ -22,6 +22,7 @@ import java.util.List;
 /**
  * The verdict on a model's canary, over all roots.
  *
+ * @param isPartial whether a root started during the canary, so that earlier figures may be lost
  * @param warnings the roots that did not answer, or that none is registered
  */
 record CanaryAnalysis(
@@ -29,6 +30,7 @@ record CanaryAnalysis(
         String stableVersion,
         Canary trial,
         @JsonUnwrapped Analysis analysis,
+        boolean isPartial,
         List<String> warnings) {
     /** Throws unless the model has a canary. */
     static CanaryAnalysis fetchAnalysis(RegistryClient client, Credentials credentials, String model) {
@@ -42,12 +44,13 @@ record CanaryAnalysis(
         RootResponses<CanaryReport.Document> roots = RootResponses.fetchDocuments(
                 new TopologyAdmin(client).listRoots(),
                 credentials,
-                "/v1/canaries?exact_scores=true&model=" + URLEncoder.encode(model, UTF_8),
+                "/v1/canaries?exact_scores=true&partial_flag=true&model=" + URLEncoder.encode(model, UTF_8),
                 CanaryReport.Document.class);
         List<CanaryReport> reports = roots.documents().stream()
                 .flatMap(document -> document.reports().stream())
                 .toList();
-        Analysis analysis = Analysis.of(CanaryReport.merge(model, canary, reports), deployment.thresholds());
+        CanaryReport merged = CanaryReport.merge(model, canary, reports);
+        Analysis analysis = Analysis.of(merged, deployment.thresholds());
         if (!convergence.getPendingLeaves().isEmpty()) {
             analysis = analysis.addObjection("these leaves have not converged: " + convergence.describeUnconverged());
         } else if (convergence.isCanaryUnserved()) {
@@ -56,7 +59,7 @@ record CanaryAnalysis(
         List<String> warnings = roots.documents().isEmpty() && roots.errors().isEmpty()
                 ? List.of("no root is registered")
                 : roots.errors();
-        return new CanaryAnalysis(model, deployment.stableVersion(), canary, analysis, warnings);
+        return new CanaryAnalysis(model, deployment.stableVersion(), canary, analysis, merged.isPartial(), warnings);
     }
 
     String describeReasons() {
@@ -78,6 +81,9 @@ record CanaryAnalysis(
             output.printLine(
                     "Paired requests: %d, with a mean score difference of %s",
                     analysis.pairCount(), Check.formatValue(analysis.meanScoreDifference()));
+        }
+        if (isPartial) {
+            output.printLine("A root started during the canary, so earlier figures may be lost.");
         }
         warnings.forEach(warning -> output.printLine("Warning: %s", warning));
         output.printLine("Verdict: %s", analysis.verdict());

@@ -77,6 +77,13 @@ final class PromoteCommand implements Runnable {
                     result.trial().version(),
                     String.join("; ", result.warnings()));
         }
+        if (verdict != Verdict.PASS && result.isPartial()) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "version '%s' may have failed, because a root started during the canary and earlier figures may be lost. Wait until 'rollout analyze %s' gives 'pass', or pass --force",
+                    result.trial().version(),
+                    model);
+        }
         Deployment promoted = admin.updateCanary(
                 model, result.trial(), deployment -> deployment.promoteCanary(reason.createRequest()));
         return DeploymentChange.of(promoted)

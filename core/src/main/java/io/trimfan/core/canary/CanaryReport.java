@@ -1,5 +1,6 @@
 package io.trimfan.core.canary;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.trimfan.core.deployment.Canary;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,8 +10,13 @@ import java.util.stream.IntStream;
  *
  * @param buckets independent parts of the traffic: by user in a canary by user, and otherwise by request. They show how much a
  *     figure varies by chance, also when a few users send most requests.
+ * @param isPartial whether a root started during the canary, so that the figures of the process that it replaced may be lost
  */
-public record CanaryReport(String model, Canary canary, List<Samples> buckets) {
+public record CanaryReport(
+        String model,
+        Canary canary,
+        List<Samples> buckets,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isPartial) {
     public static final int BUCKET_COUNT = 20;
 
     /** The body of {@code GET /v1/canaries}. */
@@ -25,7 +31,13 @@ public record CanaryReport(String model, Canary canary, List<Samples> buckets) {
                         .map(bucket -> new Samples(
                                 bucket.stable().withoutExactScores(),
                                 bucket.canary().withoutExactScores()))
-                        .toList());
+                        .toList(),
+                isPartial);
+    }
+
+    /** Commands of earlier releases refuse a report that has {@code is_partial}. */
+    public CanaryReport withoutPartialFlag() {
+        return new CanaryReport(model, canary, buckets, false);
     }
 
     /** Merges those of {@code reports} that are about {@code canary}, and not about an earlier one. */
@@ -38,6 +50,6 @@ public record CanaryReport(String model, Canary canary, List<Samples> buckets) {
                         .map(report -> report.buckets.get(index))
                         .toList()))
                 .toList();
-        return new CanaryReport(model, canary, buckets);
+        return new CanaryReport(model, canary, buckets, current.stream().anyMatch(CanaryReport::isPartial));
     }
 }

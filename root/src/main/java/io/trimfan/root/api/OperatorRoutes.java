@@ -84,9 +84,12 @@ record OperatorRoutes(
         String model = ServiceRequestContext.current().queryParam("model");
         boolean includesExactScores =
                 "true".equals(ServiceRequestContext.current().queryParam("exact_scores"));
+        boolean includesPartialFlag =
+                "true".equals(ServiceRequestContext.current().queryParam("partial_flag"));
         return new CanaryReport.Document(service.getCanaryReports().stream()
                 .filter(report -> model == null || model.equals(report.model()))
                 .map(report -> includesExactScores ? report : report.withoutExactScores())
+                .map(report -> includesPartialFlag ? report : report.withoutPartialFlag())
                 .toList());
     }
 

@@ -23,7 +23,11 @@ public final class RunningCanaries {
                 updated.put(
                         model,
                         RunningCanary.of(
-                                model, deployment.stableVersion(), deployment.canary(), canaryByModel.get(model)));
+                                model,
+                                deployment.stableVersion(),
+                                deployment.canary(),
+                                canaryByModel.get(model),
+                                !stableVersionByModel.containsKey(model)));
             }
         }
         // In this order, a request that no longer sees a promoted canary sees it as stable.
