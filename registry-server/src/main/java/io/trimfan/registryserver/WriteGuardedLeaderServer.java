@@ -2,8 +2,12 @@ package io.trimfan.registryserver;
 
 import io.trimfan.registry.storage.AccessPolicy;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.zookeeper.KeeperException.NoAuthException;
+import org.apache.zookeeper.KeeperException.QuotaExceededException;
+import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.ZooDefs.Perms;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
@@ -19,6 +23,13 @@ import org.jspecify.annotations.Nullable;
  * the ACL of its registration. All writes pass through the leader, so no stored ACL has to change.
  */
 final class WriteGuardedLeaderServer extends LeaderZooKeeperServer {
+    /** A node's own ACL has one entry, whose ID has 33 characters. */
+    private static final int MAX_ACL_ENTRY_COUNT = 2;
+
+    private static final int MAX_ACL_ID_LENGTH = 128;
+
+    private final Map<String, RegistrationBudget> budgetByDirectory = new HashMap<>();
+
     WriteGuardedLeaderServer(FileTxnSnapLog log, QuorumPeer peer, ZKDatabase database) throws IOException {
         super(log, peer, database);
     }
@@ -30,17 +41,36 @@ final class WriteGuardedLeaderServer extends LeaderZooKeeperServer {
             int permissions,
             List<Id> clientIds,
             @Nullable String path,
-            List<ACL> newAcl)
+            @Nullable List<ACL> newAcl)
             throws NoAuthException {
         if (clientIds.stream().anyMatch(AccessPolicy::isAdmin)) {
             return;
         }
         boolean isRegistration = (permissions == Perms.CREATE || permissions == Perms.DELETE)
                 && path != null
-                && AccessPolicy.isRegistrationPath(path);
+                && AccessPolicy.isRegistrationPath(path)
+                && (newAcl == null || isSmallAcl(newAcl));
         if ((permissions & Perms.READ) == 0 && !isRegistration) {
             throw new NoAuthException();
         }
         super.checkACL(connection, acl, permissions, clientIds, path, newAcl);
+    }
+
+    /** Replaces ZooKeeper's quotas, which miss the writes in progress and the size of names. */
+    @Override
+    public void checkQuota(String path, byte @Nullable [] lastData, byte @Nullable [] data, int type)
+            throws QuotaExceededException {
+        if (type == OpCode.create && AccessPolicy.isRegistrationPath(path)) {
+            RegistrationBudget budget = budgetByDirectory.computeIfAbsent(
+                    path.substring(0, path.lastIndexOf('/')), RegistrationBudget::new);
+            if (!budget.tryReserveZnode(getZKDatabase().getDataTree(), getZxid(), path, data)) {
+                throw new QuotaExceededException(path);
+            }
+        }
+    }
+
+    private static boolean isSmallAcl(List<ACL> acl) {
+        return acl.size() <= MAX_ACL_ENTRY_COUNT
+                && acl.stream().allMatch(entry -> entry.getId().getId().length() <= MAX_ACL_ID_LENGTH);
     }
 }

@@ -20,17 +20,22 @@ import io.trimfan.registry.admin.TopologyAdmin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs.Ids;
+import org.apache.zookeeper.ZooDefs.Perms;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -110,6 +115,47 @@ class RegistrySecurityTest {
             admin.close();
             node.close();
             anonymous.close();
+        }
+    }
+
+    @Test
+    void registrationsAreLimitedInSize() throws Exception {
+        ZooKeeper node = connectZooKeeper(Role.NODE);
+        byte[] data = new byte[1_000_000];
+        try {
+            List<CompletableFuture<Integer>> codes = new ArrayList<>();
+            for (int index = 0; index < 40; index++) {
+                CompletableFuture<Integer> code = new CompletableFuture<>();
+                codes.add(code);
+                node.create(
+                        "/trimfan/roots/" + index,
+                        data,
+                        Ids.OPEN_ACL_UNSAFE,
+                        CreateMode.EPHEMERAL,
+                        (resultCode, _, _, _) -> code.complete(resultCode),
+                        null);
+            }
+            assertThat(codes)
+                    .map(code -> KeeperException.Code.get(code.join()))
+                    .containsOnly(KeeperException.Code.OK, KeeperException.Code.QUOTAEXCEEDED)
+                    .filteredOn(KeeperException.Code.OK::equals)
+                    .hasSize(33);
+
+            // At the limit, a record can still be replaced, and a deletion frees its space.
+            node.multi(List.of(
+                    Op.delete("/trimfan/roots/0", -1),
+                    Op.create("/trimfan/roots/0", data, Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL)));
+            node.delete("/trimfan/roots/0", -1);
+            await().atMost(TestCluster.TIMEOUT)
+                    .ignoreException(KeeperException.QuotaExceededException.class)
+                    .untilAsserted(
+                            () -> node.create("/trimfan/roots/39", data, Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL));
+
+            List<ACL> largeAcl = Arrays.asList(new ACL(Perms.ALL, new Id("digest", "node:" + "x".repeat(1000))));
+            assertThatThrownBy(() -> node.create("/trimfan/roots/acl", new byte[0], largeAcl, CreateMode.EPHEMERAL))
+                    .isInstanceOf(KeeperException.NoAuthException.class);
+        } finally {
+            node.close();
         }
     }
 
