@@ -1,11 +1,13 @@
 package io.trimfan.registry;
 
+import java.util.ArrayList;
+import java.util.List;
+import com.google.common.base.Stopwatch;
 import static io.trimfan.registry.TestRegistry.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.base.Stopwatch;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.node.Credentials;
@@ -25,7 +27,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistrySessionTest {
     @RegisterExtension
@@ -109,15 +110,23 @@ class RegistrySessionTest {
     }
 
     @Test
-    @ExpectedToFail("K99: a command tries unresponsive members one at a time, for 3.3 s each")
-    void commandFailsInAbout7SecondsIfEveryMemberIsUnresponsive() throws IOException {
+    void commandFailsAfterTwoAttemptsIfEveryMemberIsUnresponsive() throws IOException {
         try (ServerSocket member = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
                 RegistryClient client = RegistryClient.connect(
                         String.join(",", Collections.nCopies(3, "127.0.0.1:" + member.getLocalPort())),
                         Credentials.NONE)) {
-            Stopwatch stopwatch = Stopwatch.createStarted();
-            assertThatThrownBy(() -> new RolloutAdmin(client).listDeployments()).hasMessageContaining("is unavailable");
-            assertThat(stopwatch.elapsed()).isLessThan(Duration.ofSeconds(8));
+            List<Duration> durations = new ArrayList<>();
+            assertThatThrownBy(() -> client.getSession().runOperation(znodes -> {
+                        Stopwatch stopwatch = Stopwatch.createStarted();
+                        try {
+                            return znodes.listChildren(RegistryPaths.BASE);
+                        } finally {
+                            durations.add(stopwatch.elapsed());
+                        }
+                    }))
+                    .hasMessageContaining("is unavailable");
+            // A connection attempt takes 3.3 s. A retry fails at once if the previous connection is still closing.
+            assertThat(durations).filteredOn(duration -> duration.toSeconds() >= 2).hasSizeLessThanOrEqualTo(2);
         }
     }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.curator.framework.CuratorFramework;
@@ -23,6 +24,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ConnectStringParser;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.jspecify.annotations.Nullable;
 
 /** A thread-safe connection to the registry that replaces its session when it expires. */
 public final class RegistrySession implements AutoCloseable {
@@ -37,14 +39,18 @@ public final class RegistrySession implements AutoCloseable {
 
     private final String connectString;
     private final AccessPolicy accessPolicy;
+    private final ZKClientConfig clientConfig;
     private final CuratorFramework curator;
     private final Heartbeat heartbeat;
+    private final Stopwatch sessionAge = Stopwatch.createStarted();
+    private final AtomicBoolean mayProbe = new AtomicBoolean(true);
 
     /** Connects in the background. */
     public RegistrySession(String connectString, Credentials credentials) {
         checkConnectString(connectString);
         this.connectString = connectString;
         accessPolicy = new AccessPolicy(credentials);
+        clientConfig = createClientConfig(credentials);
         curator = CuratorFrameworkFactory.builder()
                 .connectString(connectString)
                 // The members' own addresses would replace the caller's, which may be those of proxies.
@@ -53,8 +59,13 @@ public final class RegistrySession implements AutoCloseable {
                 .connectionTimeoutMs((int) SESSION_TIMEOUT.toMillis())
                 .retryPolicy(new RetryNTimes(0, 0))
                 .authorization(accessPolicy.createAuthInfo())
-                .zkClientConfig(createClientConfig(credentials))
+                .zkClientConfig(clientConfig)
                 .build();
+        curator.getConnectionStateListenable().addListener((_, state) -> {
+            if (state.isConnected()) {
+                mayProbe.set(false);
+            }
+        });
         curator.start();
         heartbeat = new Heartbeat(curator.getZookeeperClient());
     }
@@ -80,6 +91,7 @@ public final class RegistrySession implements AutoCloseable {
     @CanIgnoreReturnValue
     public <T> T runOperation(Function<Znodes, T> operation) {
         Stopwatch retryTime = Stopwatch.createUnstarted();
+        QuorumProbe probe = null;
         while (true) {
             try {
                 return operation.apply(new Znodes(getZooKeeper(), accessPolicy, null));
@@ -88,6 +100,13 @@ public final class RegistrySession implements AutoCloseable {
                     retryTime.start();
                 }
                 if (!isRetriable(e) || retryTime.elapsed().compareTo(RETRY_TIMEOUT) > 0) {
+                    throw translateError(e);
+                }
+                if (probe == null) {
+                    probe = tryStartProbe();
+                } else if (sessionAge.elapsed().compareTo(RETRY_TIMEOUT) > 0
+                        && probe.isQuorumUnresponsive()
+                        && !isConnected()) {
                     throw translateError(e);
                 }
             }
@@ -134,6 +153,11 @@ public final class RegistrySession implements AutoCloseable {
                 Thread.ofPlatform().name("registry-close").daemon().start(curator::close), timeout);
     }
 
+    /** Only a session that has never connected probes, and only once, so running nodes add no load in an outage. */
+    private @Nullable QuorumProbe tryStartProbe() {
+        return !isConnected() && mayProbe.getAndSet(false) ? new QuorumProbe(connectString, clientConfig) : null;
+    }
+
     private ZooKeeper getZooKeeper() {
         try {
             return curator.getZookeeperClient().getZooKeeper();
@@ -163,6 +187,12 @@ public final class RegistrySession implements AutoCloseable {
                         Code.UNAUTHENTICATED,
                         error,
                         "the registry at %s requires a valid node or admin token",
+                        connectString);
+            case QUOTAEXCEEDED ->
+                new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        error,
+                        "the registry at %s is at its limit of registrations; delete obsolete ones, see docs/registry.md",
                         connectString);
             case NOAUTH ->
                 new TrimfanException(
