@@ -38,7 +38,7 @@ final class PartitionCall implements Attempt.Listener {
         /** Asks for a new fan-out with a newer snapshot. */
         void requestRestart();
 
-        /** Returns a copy of {@code payloads} without {@code candidates}, which the response then lists as unscored. */
+        /** Returns a copy of {@code payloads} without {@code candidates}, which include all that it already lacks. */
         PayloadFactory excludeCandidates(PayloadFactory payloads, BitSet candidates);
 
         void onCallCompleted();
@@ -49,6 +49,9 @@ final class PartitionCall implements Attempt.Listener {
     private final ReplicaSet replicas;
     private final Listener listener;
     private final List<Attempt> attempts = new ArrayList<>(2);
+    /** The candidates whose values a leaf needed and the store did not supply. Never modified in place. */
+    private BitSet excludedCandidates = new BitSet(0);
+
     private @Nullable PartitionResult result;
     private long answerNanos;
     private @Nullable Announcement firstVersion;
@@ -69,6 +72,10 @@ final class PartitionCall implements Attempt.Listener {
     @Nullable
     PartitionResult getResult() {
         return result;
+    }
+
+    BitSet getExcludedCandidates() {
+        return excludedCandidates;
     }
 
     long getAnswerNanos() {
@@ -230,7 +237,9 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         // A restart would wait for the same store again, so the call continues with the other candidates.
-        context = context.withPayloads(listener.excludeCandidates(context.payloads(), candidates));
+        excludedCandidates = (BitSet) excludedCandidates.clone();
+        excludedCandidates.or(candidates);
+        context = context.withPayloads(listener.excludeCandidates(context.payloads(), excludedCandidates));
         startAttempt(
                 attempt.getConnection(),
                 attempt.getKind() == AttemptKind.FIRST ? AttemptKind.FIRST : AttemptKind.FAILOVER,

@@ -61,7 +61,15 @@ final class ScopeCache {
         for (int index = 0; index < ids.length; index++) {
             long id = ids[index];
             CacheEntry entry = entries[index];
-            if (entry == null || entry.isExpired(nowNanos) || rowsLackingValues.get(index)) {
+            if (entry == null || entry.isExpired(nowNanos)) {
+                lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
+                continue;
+            }
+            if (rowsLackingValues.get(index)) {
+                // If the fetch fails, the leaves that hold this revision still score it.
+                if (entry.state() != State.CHANGED && !demand.needsEveryGroup()) {
+                    lookup.setCachedRow(index, entry.row());
+                }
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
                 continue;
             }

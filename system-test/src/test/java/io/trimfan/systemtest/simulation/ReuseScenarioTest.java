@@ -285,6 +285,22 @@ class ReuseScenarioTest {
                 .containsOnly(UnscoredReason.FETCH_FAILED);
     }
 
+    /** The first request finds that the leaf is empty, and the later ones expect it. */
+    @Test
+    void rowsWhoseValuesCannotLoadFailOnlyTheVersionWhoseLeafLacksThem() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        restartPartition();
+        cluster.store.areCandidatesStalled = true;
+
+        for (int count = 0; count < 3; count++) {
+            ScoreResult result = scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST));
+
+            assertThat(result.results())
+                    .map(partition -> partition.unscored().isEmpty())
+                    .containsExactly(true, true, false);
+        }
+    }
+
     /** The first fetch waits for the stalled shard, which leaves no time to start again once a leaf lacks one of its rows. */
     @ParameterizedTest
     @ValueSource(ints = {64, 96, 128})
