@@ -1,13 +1,11 @@
 package io.trimfan.registry;
 
-import java.util.ArrayList;
-import java.util.List;
-import com.google.common.base.Stopwatch;
 import static io.trimfan.registry.TestRegistry.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.node.Credentials;
@@ -21,7 +19,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.zookeeper.ZooDefs.OpCode;
@@ -126,7 +126,9 @@ class RegistrySessionTest {
                     }))
                     .hasMessageContaining("is unavailable");
             // A connection attempt takes 3.3 s. A retry fails at once if the previous connection is still closing.
-            assertThat(durations).filteredOn(duration -> duration.toSeconds() >= 2).hasSizeLessThanOrEqualTo(2);
+            assertThat(durations)
+                    .filteredOn(duration -> duration.toSeconds() >= 2)
+                    .hasSizeLessThanOrEqualTo(2);
         }
     }
 

@@ -68,6 +68,12 @@ public final class GroupReader implements ColumnSource {
         return FeatureValue.ofEncoded(feature, length, index -> Bytes.getElement(bytes, start + index * width, width));
     }
 
+    /** Copies a packed value, and returns its size: 0 for null. */
+    int copyValue(int featureIndex, byte[] output, int outputOffset) {
+        System.arraycopy(bytes, groupOffset + offsets[featureIndex], output, outputOffset, sizes[featureIndex]);
+        return sizes[featureIndex];
+    }
+
     /** Returns a copy of every value, in canonical order. */
     public Map<String, FeatureValue> toValues() {
         Map<String, FeatureValue> values = LinkedHashMap.newLinkedHashMap(sizes.length);

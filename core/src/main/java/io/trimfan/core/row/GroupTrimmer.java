@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Converts packed groups to the layout of a subset of their features, without decoding a value. Immutable. */
-public final class GroupTrimmer {
+public final class GroupTrimmer implements GroupConverter {
     /*
      * Both layouts order their parts in the same way, so the output is written strictly from front to back. Every store
      * can therefore be a whole word, whose surplus bytes the next store overwrites.
@@ -74,7 +74,7 @@ public final class GroupTrimmer {
         return RowFormat.getGroupSize(input, inputOffset) + Long.BYTES;
     }
 
-    /** Writes the trimmed copy of a well-formed group at {@code outputOffset}, and returns its size. */
+    @Override
     public int trimGroup(byte[] input, int inputOffset, byte[] output, int outputOffset) {
         // The addresses of sparse and variable values depend on earlier loads, so their cache misses would not overlap.
         Prefetch.loadRange(

@@ -6,6 +6,7 @@ import io.trimfan.core.Bytes;
 import io.trimfan.core.value.FeatureValue;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ public final class Row {
     private final long valueRevision;
     private final Set<String> staleGroups;
     private final GroupLayout[] layouts;
+    private final Map<GroupLayout, BitSet> retainedIndexes;
     private final byte @Nullable [] bytes;
     private final int offset;
     private final int size;
@@ -35,7 +37,7 @@ public final class Row {
     }
 
     private Row(long revision, GroupLayout[] layouts, byte @Nullable [] bytes, int offset, int size) {
-        this(revision, revision, Set.of(), layouts, bytes, offset, size);
+        this(revision, revision, Set.of(), layouts, Map.of(), bytes, offset, size);
     }
 
     private Row(
@@ -43,6 +45,7 @@ public final class Row {
             long valueRevision,
             Set<String> staleGroups,
             GroupLayout[] layouts,
+            Map<GroupLayout, BitSet> retainedIndexes,
             byte @Nullable [] bytes,
             int offset,
             int size) {
@@ -52,6 +55,7 @@ public final class Row {
         this.offset = offset;
         this.size = size;
         this.layouts = layouts;
+        this.retainedIndexes = retainedIndexes;
         this.bytes = bytes;
     }
 
@@ -60,9 +64,28 @@ public final class Row {
         return new Row(layouts, RowFormat.encode(revision, groups));
     }
 
-    /** Whether {@code other} has the same group layouts, in the same order. */
+    /** Whether {@code other} has the same group layouts, in the same order, and the same {@link #getRetainedIndexes}. */
     public boolean hasSameShape(Row other) {
-        return Arrays.equals(layouts, other.layouts);
+        return Arrays.equals(layouts, other.layouts) && retainedIndexes.equals(other.retainedIndexes);
+    }
+
+    /** Returns a view of the same bytes with other {@link #getRetainedIndexes}, which nobody may modify afterwards. */
+    public Row withRetainedIndexes(Map<GroupLayout, BitSet> indexes) {
+        return new Row(revision, valueRevision, staleGroups, layouts, indexes, bytes, offset, size);
+    }
+
+    /**
+     * Returns, by {@linkplain GroupLayout#omitFeatures omitting layout}, the features that only that layout makes nullable and that
+     * have a value in this row. The stored row does not record them. They are part of the shape, so a row without values has them too.
+     */
+    public Map<GroupLayout, BitSet> getRetainedIndexes() {
+        return retainedIndexes;
+    }
+
+    /** Whether {@link #getRetainedIndexes} has {@code featureIndex}, which may be -1. */
+    public boolean retainsValue(GroupLayout layout, int featureIndex) {
+        BitSet indexes = retainedIndexes.get(layout);
+        return indexes != null && featureIndex >= 0 && indexes.get(featureIndex);
     }
 
     /** Copies the {@link #getByteSize} bytes of the stored row. */
@@ -76,7 +99,8 @@ public final class Row {
      */
     public Row viewSameShape(
             long rowRevision, long rowValueRevision, byte @Nullable [] source, int sourceOffset, int byteSize) {
-        return new Row(rowRevision, rowValueRevision, staleGroups, layouts, source, sourceOffset, byteSize);
+        return new Row(
+                rowRevision, rowValueRevision, staleGroups, layouts, retainedIndexes, source, sourceOffset, byteSize);
     }
 
     public Row withoutValues() {
@@ -91,7 +115,7 @@ public final class Row {
                         .addAll(staleGroups)
                         .addAll(changedGroups)
                         .build();
-        return new Row(newRevision, valueRevision, newStaleGroups, layouts, bytes, offset, size);
+        return new Row(newRevision, valueRevision, newStaleGroups, layouts, retainedIndexes, bytes, offset, size);
     }
 
     /** Returns the revision that the layouts and values were read from. */
@@ -137,10 +161,11 @@ public final class Row {
         return Comparators.isInOrder(Arrays.asList(layouts), order)
                 ? this
                 : of(
-                        revision,
-                        copyGroups().stream()
-                                .sorted(Comparator.comparing(PackedGroup::layout, order))
-                                .toList());
+                                revision,
+                                copyGroups().stream()
+                                        .sorted(Comparator.comparing(PackedGroup::layout, order))
+                                        .toList())
+                        .withRetainedIndexes(retainedIndexes);
     }
 
     public boolean hasValues() {

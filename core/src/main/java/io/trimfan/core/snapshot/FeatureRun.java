@@ -4,8 +4,9 @@ import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.column.Column;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.core.row.GroupConverter;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.core.row.GroupTrimmer;
+import io.trimfan.core.row.Row;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,21 +22,41 @@ final class FeatureRun {
         final int[] featureIndexes;
         final BitSet featureSet = new BitSet();
 
-        /** The first feature that the layout lacks or defines differently. */
-        final @Nullable Feature absentFeature;
+        /** The features that the layout lacks or defines differently, and the index of each one's nullable form, or -1. */
+        private final List<Feature> unmatchedFeatures;
+
+        private final int[] nullableIndexes;
 
         private Binding(GroupLayout layout, List<Feature> features) {
             this.layout = layout;
             featureIndexes = features.stream().mapToInt(layout::indexOf).toArray();
-            Feature absent = null;
-            for (int index = featureIndexes.length - 1; index >= 0; index--) {
+            unmatchedFeatures = new ArrayList<>(0);
+            for (int index = 0; index < featureIndexes.length; index++) {
                 if (featureIndexes[index] < 0) {
-                    absent = features.get(index);
+                    unmatchedFeatures.add(features.get(index));
                 } else {
                     featureSet.set(featureIndexes[index]);
                 }
             }
-            absentFeature = absent;
+            nullableIndexes = unmatchedFeatures.stream()
+                    .mapToInt(feature -> layout.indexOf(feature.asNullable()))
+                    .toArray();
+        }
+
+        /** Whether the layout has every feature with an equal definition. */
+        boolean isExact() {
+            return unmatchedFeatures.isEmpty();
+        }
+
+        /** Returns the first feature that {@code row}, whose group has this layout, lacks. */
+        @Nullable
+        Feature findAbsentFeature(Row row) {
+            for (int index = 0; index < nullableIndexes.length; index++) {
+                if (!row.retainsValue(layout, nullableIndexes[index])) {
+                    return unmatchedFeatures.get(index);
+                }
+            }
+            return null;
         }
     }
 
@@ -45,7 +66,7 @@ final class FeatureRun {
     private final @Nullable Column inlineColumn;
     private @Nullable Binding lastBinding;
     private @Nullable GroupLayout ownLayout;
-    private final Map<GroupLayout, GroupTrimmer> trimmersBySource = new HashMap<>(0);
+    private final Map<GroupLayout, GroupConverter> trimmersBySource = new HashMap<>(0);
 
     FeatureRun(List<Feature> features) {
         this(features, null);
@@ -85,9 +106,9 @@ final class FeatureRun {
         return ownLayout;
     }
 
-    /** {@code source} must have every feature of this run. */
-    GroupTrimmer getTrimmer(GroupLayout source) {
-        return trimmersBySource.computeIfAbsent(source, _ -> new GroupTrimmer(source, getOwnLayout()));
+    /** {@code source} must have every feature of this run, or its nullable form. */
+    GroupConverter getTrimmer(GroupLayout source) {
+        return trimmersBySource.computeIfAbsent(source, _ -> GroupConverter.of(source, getOwnLayout()));
     }
 
     /** Returns the values of a run that {@link #splitAtInline} made of an inline feature, or null for any other. */

@@ -6,6 +6,7 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -114,11 +115,13 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
         return new FetchedRows(ids, merged, failedIndexes);
     }
 
-    private static Set<GroupLayout> findReadableLayouts(Row row) {
+    /** Returns the retained indexes of each layout that is not stale. */
+    private static Map<GroupLayout, BitSet> findReadableLayouts(Row row) {
         return row.getLayouts().stream()
                 .filter(layout ->
                         !row.getStaleGroups().contains(layout.getGroup().name()))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(
+                        layout -> layout, layout -> row.getRetainedIndexes().getOrDefault(layout, new BitSet(0))));
     }
 
     /** Returns a copy in which the fetch has failed for every occurrence of the IDs at {@code indexes}. */

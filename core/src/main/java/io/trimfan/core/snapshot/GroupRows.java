@@ -3,6 +3,7 @@ package io.trimfan.core.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.Bytes;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupTrimmer;
@@ -12,12 +13,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Where one group is, for each user or candidate of a snapshot. */
 final class GroupRows {
     /** The entities whose group has one layout. There are several if some rows omit retired features. */
-    record Variant(GroupLayout layout, BitSet entities) {}
+    private record Variant(GroupLayout layout, BitSet entities) {}
 
     private final List<Variant> variants = new ArrayList<>(1);
     private final BitSet absentEntities = new BitSet(0);
@@ -53,8 +55,22 @@ final class GroupRows {
         }
     }
 
-    List<Variant> getVariants() {
-        return variants;
+    /** Passes on the entities whose group lacks a feature of {@code features}, with the first such feature. */
+    void findOmissions(FeatureRun features, BiConsumer<BitSet, Feature> consumer) {
+        for (Variant variant : variants) {
+            FeatureRun.Binding binding = features.bindLayout(variant.layout());
+            if (binding.isExact()) {
+                continue;
+            }
+            for (Run run : runs) {
+                Feature absent = variant.entities().get(run.fromIndex) ? binding.findAbsentFeature(run.firstRow) : null;
+                if (absent != null) {
+                    BitSet entities = new BitSet(run.toIndex);
+                    entities.set(run.fromIndex, run.toIndex);
+                    consumer.accept(entities, absent);
+                }
+            }
+        }
     }
 
     BitSet getAbsentEntities() {
@@ -66,7 +82,7 @@ final class GroupRows {
         if (arrays.length == 0) {
             locateGroups();
         }
-        if (variants.size() > 1) {
+        if (variants.size() > 1 || !run.bindLayout(variants.getFirst().layout()).isExact()) {
             return repackRows(entities, run);
         }
         PackedRows rows = new PackedRows(variants.getFirst().layout(), arrays, offsets, arrays.length);

@@ -47,12 +47,7 @@ final class SnapshotIndex {
             }
             GroupRows rows = getGroupRows(run);
             absences.addEntities(rows.getAbsentEntities(), first);
-            for (GroupRows.Variant variant : rows.getVariants()) {
-                Feature absentFeature = run.bindLayout(variant.layout()).absentFeature;
-                if (absentFeature != null) {
-                    absences.addEntities(variant.entities(), absentFeature);
-                }
-            }
+            rows.findOmissions(run, absences::addEntities);
         }
         absences.unscored.sort(Comparator.comparingInt(Unscored::index));
         return List.copyOf(absences.unscored);

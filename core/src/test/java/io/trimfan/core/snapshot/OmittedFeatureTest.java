@@ -1,6 +1,7 @@
 package io.trimfan.core.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.catalog.Signature;
@@ -8,7 +9,9 @@ import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
+import io.trimfan.core.row.GroupConverter;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.GroupTrimmer;
 import io.trimfan.core.row.GroupWriter;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
@@ -17,6 +20,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +79,29 @@ class OmittedFeatureTest {
         }
 
         assertThat(writePayload(snapshot)).isEqualTo(writePayload(createSnapshot(uniformRows)));
+    }
+
+    @Test
+    void conversionOfAnOmittingLayoutEqualsARowThatWasWrittenInTheTargetLayout() {
+        // Row 1 and every 8th after it omit only the first retired feature.
+        GroupLayout target = GroupLayout.of(new FeatureGroup(
+                Scope.CANDIDATE,
+                Feature.DEFAULT_GROUP,
+                Stream.concat(RETIRED.stream().skip(1), LIVE.stream()).toList()));
+        for (int index = 1; index < ROW_COUNT; index += 8) {
+            Row row = snapshot.candidates().rows()[index];
+            byte[] output = new byte[3 + GroupTrimmer.getOutputCapacity(row.getBytes(), row.getGroupOffset(0))];
+            Arrays.fill(output, (byte) -1);
+
+            int size = GroupConverter.of(row.getLayout(0), target)
+                    .trimGroup(row.getBytes(), row.getGroupOffset(0), output, 3);
+
+            assertThat(Arrays.copyOfRange(output, 3, 3 + size))
+                    .isEqualTo(PackedGroup.of(target, writtenValues.get(index)).bytes());
+            assertThatThrownBy(() -> GroupConverter.of(row.getLayout(0), layout)
+                            .trimGroup(row.getBytes(), row.getGroupOffset(0), output, 0))
+                    .hasMessageContaining("b_count");
+        }
     }
 
     /** The bits of a row's index select the features that it omits. */

@@ -6,6 +6,7 @@ import io.trimfan.core.Bytes;
 import io.trimfan.core.LruCache;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.core.row.GroupConverter;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupTrimmer;
 import io.trimfan.core.row.Row;
@@ -18,7 +19,7 @@ final class RowTrimmer {
     /** A group has several layouts only if the store was written under several catalogs. */
     private static final int MAX_LAYOUT_COUNT = 8;
 
-    private record Group(String name, LruCache<GroupLayout, GroupTrimmer> trimmers) {}
+    private record Group(String name, LruCache<GroupLayout, GroupConverter> trimmers) {}
 
     private final List<Group> groups;
     private final int minRowSize;
@@ -29,7 +30,7 @@ final class RowTrimmer {
         groups = targets.stream()
                 .map(target -> new Group(
                         target.getGroup().name(),
-                        new LruCache<>(MAX_LAYOUT_COUNT, source -> new GroupTrimmer(source, target))))
+                        new LruCache<>(MAX_LAYOUT_COUNT, source -> GroupConverter.of(source, target))))
                 .toList();
         int headerSize = ReuseFormat.KEY_SIZE + targets.size() * Integer.BYTES;
         minRowSize = headerSize

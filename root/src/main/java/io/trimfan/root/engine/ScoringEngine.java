@@ -52,7 +52,6 @@ public final class ScoringEngine implements ScoringService {
     private final EngineContext context;
     private final BooleanSupplier registryConnected;
     private final CatalogRelay catalogRelay;
-    private final OmissionResolver omissions;
     private final List<Worker> workers = new ArrayList<>();
 
     public ScoringEngine(
@@ -65,13 +64,12 @@ public final class ScoringEngine implements ScoringService {
         LongSupplier clock = runtimes.getFirst().scheduler()::getNanoTime;
         ClusterView view = new ClusterView(clock);
         catalogRelay = new CatalogRelay(view, registryConnected, clock.getAsLong());
-        omissions = new OmissionResolver(store, view::getCatalog);
         long mirrorBytes = settings.rowReuse() == RowReuse.OFF ? 0 : settings.cacheBytes() / MIRROR_DIVISOR;
         context = new EngineContext(
                 settings,
                 view,
                 new RowCache(
-                        omissions,
+                        new OmissionResolver(store, view::getUnionSignature),
                         settings.cacheBytes() - mirrorBytes,
                         runtimes.getLast().scheduler(),
                         meterRegistry),
@@ -148,9 +146,6 @@ public final class ScoringEngine implements ScoringService {
 
     @Override
     public CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit) {
-        if (omissions.pollInvalidation()) {
-            context.rowCache().invalidateAllRows();
-        }
         ScoringRequest request = new ScoringRequest(context, workers, query, (RequestPermit) permit);
         request.submit();
         return request.getResult().whenComplete((_, failure) -> {

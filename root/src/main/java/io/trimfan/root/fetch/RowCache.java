@@ -107,11 +107,6 @@ public final class RowCache implements ChangeListener {
         getCache(scope).invalidateRows(ids);
     }
 
-    public void invalidateAllRows() {
-        users.invalidateAllRows();
-        candidates.invalidateAllRows();
-    }
-
     /** Returns the fraction of the store's shards for which the bound of 2 s on staleness is proven right now. */
     public double getProvenFraction() {
         return coverage.get().getProvenFraction(CacheEntry.MAX_CHANGED_AGE_NANOS, scheduler.getNanoTime());

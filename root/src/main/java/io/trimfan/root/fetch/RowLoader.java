@@ -72,13 +72,6 @@ final class RowLoader {
         }
     }
 
-    void invalidateAllRows() {
-        synchronized (table) {
-            pendingRows.clear();
-            table.clear();
-        }
-    }
-
     /** Returns the IDs of the changed rows that are popular enough to fetch again before their next use. */
     long[] applyTransitions(List<RowTransition> transitions, List<String> requiredGroups, FeedCoverage coverage) {
         synchronized (table) {

@@ -120,7 +120,7 @@ final class RowTable {
         index.putDescriptor(id, storeValues(id, row, descriptor, nowNanos), nowNanos);
     }
 
-    synchronized void clear() {
+    private synchronized void clear() {
         index.clear();
         storage = new Storage(ringCapacityBytes);
     }

@@ -111,10 +111,6 @@ final class ScopeCache {
         loader.invalidateRows(ids);
     }
 
-    void invalidateAllRows() {
-        loader.invalidateAllRows();
-    }
-
     void applyTransitions(List<RowTransition> transitions, FeedCoverage coverage) {
         for (List<RowTransition> batch : Lists.partition(transitions, CHANGE_BATCH_SIZE)) {
             refreshQueue.addPopularRows(loader.applyTransitions(batch, latestRequiredGroups, coverage));

@@ -57,13 +57,17 @@ public final class InputWriter {
         }
     }
 
-    /** A feature that its row defines differently is absent, unless it is inline. */
+    /** A feature that its row defines differently is absent, unless it is inline or the row retains its value. */
     private void removeOmittedValues(Map<String, FeatureValue> values, @Nullable Row row) {
-        if (row != null) {
-            row.getLayouts()
-                    .forEach(layout -> omittedNamesByLayout
-                            .computeIfAbsent(layout, this::listOmittedNames)
-                            .forEach(values::remove));
+        if (row == null) {
+            return;
+        }
+        for (GroupLayout layout : row.getLayouts()) {
+            for (String name : omittedNamesByLayout.computeIfAbsent(layout, this::listOmittedNames)) {
+                if (!row.retainsValue(layout, layout.indexOf(name))) {
+                    values.remove(name);
+                }
+            }
         }
     }
 

@@ -2,17 +2,33 @@ package io.trimfan.root.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupWriter;
+import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.ColdStartRows;
+import io.trimfan.core.snapshot.FeatureSnapshot;
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.core.snapshot.Projection;
+import io.trimfan.core.snapshot.Projector;
+import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.reuse.root.ReuseEncoder;
+import io.trimfan.reuse.root.ReusePayload;
 import io.trimfan.store.RowRead;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -23,6 +39,7 @@ import org.junit.jupiter.api.Test;
 class OmissionResolverTest {
     private static final int FEATURE_COUNT = 8;
     private static final int ROW_COUNT = 1 << FEATURE_COUNT;
+    private static final long[] IDS = LongStream.range(0, ROW_COUNT).toArray();
 
     private final List<Feature> features = IntStream.range(0, FEATURE_COUNT)
             .mapToObj(index -> {
@@ -31,53 +48,115 @@ class OmissionResolverTest {
                 return index == 0 ? feature.asList() : index % 3 == 0 ? feature.withDimension(3) : feature;
             })
             .toList();
-    private Catalog catalog = retireFeaturesFrom(0);
+    private final Catalog catalog = Catalog.of(features)
+            .withRetiredNames(features.stream().map(Feature::name).toList());
+    private Signature knownFeatures = catalog.getUnionSignature();
     private final Row[] storedRows = writeRows();
     private final OmissionResolver resolver = new OmissionResolver(
-            RowSource.ofScopes((_, _) -> CompletableFuture.completedFuture(storedRows)), () -> catalog);
+            RowSource.ofScopes((_, _) -> CompletableFuture.completedFuture(storedRows)), () -> knownFeatures);
 
     @Test
     void allSetsOfOmittedFeaturesShareOneLayout() {
         assertThat(Arrays.stream(storedRows).skip(1).map(Row::getLayouts).distinct())
                 .hasSize(1);
-        assertThat(fetchRows()).containsExactly(storedRows);
+        assertThat(fetchRows().stream().map(Row::getBytes))
+                .containsExactlyElementsOf(
+                        Arrays.stream(storedRows).map(Row::getBytes).toList());
     }
 
     @Test
-    void featureThatIsNoLongerRetiredIsReadableWhereARowHasItsValue() {
-        int restoredCount = 4;
-        var _ = fetchRows();
-        assertThat(resolver.pollInvalidation()).isFalse();
+    void featureIsReadableInEveryRowThatHasItsValueWhetherOrNotItIsRetired() {
+        assertPayloadsEqualCompleteRows(fetchRows());
+    }
 
-        catalog = retireFeaturesFrom(restoredCount);
-
-        assertThat(resolver.pollInvalidation()).isTrue();
-        assertThat(resolver.pollInvalidation()).isFalse();
-        List<Row> rows = fetchRows();
+    @Test
+    void cachedRowsStayReadableWithAndWithoutTheirValues() {
+        RowTable table = new RowTable(64 << 20);
+        List<Row> fetched = fetchRows();
         for (int id = 0; id < ROW_COUNT; id++) {
-            Row row = rows.get(id);
-            assertThat(row.getRevision()).isEqualTo(id + 1);
-            for (int index = 0; index < restoredCount; index++) {
-                Feature feature = features.get(index);
-                boolean isOmitted = (id & (1 << index)) != 0;
-                assertThat(row.getLayout(0).indexOf(feature)).isEqualTo(isOmitted ? -1 : index);
-                assertThat(row.toValues())
-                        .containsEntry(feature.name(), isOmitted ? FeatureValue.NULL : createValue(feature, id));
-            }
+            table.putEntry(id, 0, new CacheEntry(fetched.get(id), 0, CacheEntry.State.TRACKED, CacheEntry.NO_TTL), 0);
+        }
+        List<Row> cached = Arrays.stream(table.findEntries(IDS, new FeedCoverage(1), 0))
+                .map(CacheEntry::row)
+                .toList();
+
+        assertPayloadsEqualCompleteRows(cached);
+        assertThat(projectRows(cached.stream().map(Row::withoutValues).toList(), features.subList(0, 1))
+                        .getUnscored())
+                .extracting(Unscored::index)
+                .isEqualTo(IntStream.range(0, ROW_COUNT)
+                        .filter(id -> id % 2 == 1)
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
+    void featureThatOnlyALeafHasAnnouncedIsReadableAndItsRowIsFetchedAgain() {
+        knownFeatures = Signature.of(features.subList(0, 1));
+
+        assertThat(projectRows(fetchRows(), features.subList(0, 1)).getRowCount())
+                .isEqualTo(ROW_COUNT / 2);
+        assertThat(fetchReads().getLast().ttlMillis()).isLessThan(29_000);
+
+        knownFeatures = catalog.getUnionSignature();
+        assertPayloadsEqualCompleteRows(fetchRows());
+        assertThat(fetchReads().getLast().ttlMillis()).isEqualTo(StoredEntity.NEVER);
+    }
+
+    /** For each set of features, compares with rows in the full layout, of which those that omit one of the set do not exist. */
+    private void assertPayloadsEqualCompleteRows(List<Row> rows) {
+        GroupLayout layout = GroupLayout.of(catalog.getGroups().getFirst());
+        for (int mask : new int[] {1, 2, 4, 8, 0x15, 0x6a, 0xff}) {
+            List<Feature> readFeatures = IntStream.range(0, FEATURE_COUNT)
+                    .filter(index -> (mask >> index & 1) != 0)
+                    .mapToObj(features::get)
+                    .toList();
+            List<Row> completeRows = IntStream.range(0, ROW_COUNT)
+                    .mapToObj(id -> (id & mask) != 0
+                            ? null
+                            : Row.of(
+                                    id + 1,
+                                    List.of(PackedGroup.of(
+                                            layout,
+                                            Maps.toMap(
+                                                    Lists.transform(features, Feature::name),
+                                                    name -> createValue(catalog.findFeature(name), id))))))
+                    .toList();
+            Projection expected = projectRows(completeRows, readFeatures);
+            Projection actual = projectRows(rows, readFeatures);
+
+            assertThat(actual.getUnscored())
+                    .extracting(Unscored::index)
+                    .isEqualTo(Lists.transform(expected.getUnscored(), Unscored::index));
+            assertThat(writePayload(actual)).isEqualTo(writePayload(expected));
+            assertThat(writeReusePayload(actual)).isEqualTo(writeReusePayload(expected));
         }
     }
 
-    @Test
-    void layoutsOfIncompleteRowsAreBounded() {
-        catalog = retireFeaturesFrom(FEATURE_COUNT);
-
-        assertThat(fetchRows().stream().map(Row::getLayouts).distinct()).hasSizeBetween(64, 66);
+    private static Projection projectRows(List<Row> rows, List<Feature> readFeatures) {
+        return new Projector()
+                .project(
+                        new FeatureSnapshot(
+                                FetchedRows.of(1, null),
+                                FetchedRows.of(IDS, rows.toArray(Row[]::new)),
+                                InlineFeatures.NONE,
+                                ColdStartRows.NONE),
+                        Signature.of(readFeatures));
     }
 
-    private Catalog retireFeaturesFrom(int firstIndex) {
-        return Catalog.of(features)
-                .withRetiredNames(
-                        features.stream().skip(firstIndex).map(Feature::name).toList());
+    private static byte[] writePayload(Projection projection) {
+        byte[] payload = new byte[projection.getPayloadSize()];
+        projection.writePayload(MemorySegment.ofArray(payload));
+        return payload;
+    }
+
+    private static byte[] writeReusePayload(Projection projection) {
+        ReusePayload rows = new ReuseEncoder().preparePayload(projection);
+        BitSet inlineRows = new BitSet();
+        inlineRows.set(0, projection.getRowCount());
+        byte[] payload = new byte[(int) rows.getSize(inlineRows)];
+        rows.writePayload(inlineRows, 0, MemorySegment.ofArray(payload));
+        return payload;
     }
 
     private Row[] writeRows() {
@@ -95,15 +174,14 @@ class OmissionResolverTest {
     }
 
     private List<Row> fetchRows() {
-        return resolver
-                .startFetch(EntityKey.listKeys(
-                        Scope.CANDIDATE, LongStream.range(0, ROW_COUNT).toArray()))
+        return fetchReads().stream().map(RowRead::row).toList();
+    }
+
+    private List<RowRead> fetchReads() {
+        return resolver.startFetch(EntityKey.listKeys(Scope.CANDIDATE, IDS))
                 .getFirst()
                 .result()
-                .join()
-                .stream()
-                .map(RowRead::row)
-                .toList();
+                .join();
     }
 
     private static FeatureValue createValue(Feature feature, int id) {

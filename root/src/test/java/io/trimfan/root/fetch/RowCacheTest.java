@@ -337,17 +337,6 @@ class RowCacheTest {
     }
 
     @Test
-    void invalidatingAllRowsAlsoDiscardsTheFetchesInProgress() {
-        lookUpRows(0, 1);
-        completeFetches(7);
-        lookUpRows(0, 2);
-        cache.invalidateAllRows();
-        completeFetches(7);
-
-        assertThat(lookUpRows(0, 1, 2).getMissCount()).isEqualTo(2);
-    }
-
-    @Test
     void rowWhoseTtlWasRemovedIsServedAfterThatTimeWhenItsFetchFails() {
         readFactory = row -> new RowRead(row, 0, false, SECONDS.toMillis(10), null);
         lookUpRows(0, 1);
