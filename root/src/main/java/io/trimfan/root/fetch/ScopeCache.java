@@ -66,8 +66,8 @@ final class ScopeCache {
                 continue;
             }
             if (rowsLackingValues.get(index)) {
-                // If the fetch fails, the leaves that hold this revision still score it.
-                if (entry.state() != State.CHANGED && !demand.needsEveryGroup()) {
+                // If the fetch fails, the leaves that hold this revision still score it. They hold no users.
+                if (scope == Scope.CANDIDATE && entry.state() != State.CHANGED && !demand.needsEveryGroup()) {
                     lookup.setCachedRow(index, entry.row());
                 }
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));

@@ -1,5 +1,6 @@
 package io.trimfan.systemtest.simulation;
 
+import java.util.Arrays;
 import static io.trimfan.systemtest.simulation.ReuseFixture.CANDIDATES_PER_REQUEST;
 import static io.trimfan.systemtest.simulation.ReuseFixture.LARGE_CACHE_BYTES;
 import static io.trimfan.systemtest.simulation.ReuseFixture.SMALL_ROOT_CACHE_BYTES;
@@ -295,9 +296,10 @@ class ReuseScenarioTest {
         for (int count = 0; count < 3; count++) {
             ScoreResult result = scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST));
 
+            // The root's small tables lack the revisions or keys of a few candidates, and the values of most.
             assertThat(result.results())
-                    .map(partition -> partition.unscored().isEmpty())
-                    .containsExactly(true, true, false);
+                    .map(partition -> partition.unscored().size() > CANDIDATES_PER_REQUEST / 4)
+                    .containsExactly(false, false, true);
         }
     }
 
