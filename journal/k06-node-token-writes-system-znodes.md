@@ -17,5 +17,4 @@ itself, and a node could still nest znodes under its registration or change that
 **Tests.** `RegistrySecurityTest.tokenMayOnlyWriteWhatItsRoleAllows` tries four writes with each token on 16 znodes. `QuotaFreeDatabaseTest`
 covers the damaged registry. `RegistryServerTest` covers the failure that sets the exit code.
 
-**Cost.** None measured. A registry is protected while its leader has this release. The number of registrations has no limit, so a holder of the
-node token can still fill a member's heap with them.
+**Cost.** None measured. A registry is protected while its leader has this release. The size of the registrations was [limited later](registrations-fill-heap.md).

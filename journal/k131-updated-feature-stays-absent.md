@@ -9,8 +9,6 @@ a change's rule cannot add one.
 **Fix.** A root's `OmissionResolver` converts a fetched row whose omitting layout has a value for a feature that is not retired. If it has
 passed on such values while the feature was retired, the root clears its cache when the retirement is undone.
 
-**Test.** `OmissionResolverTest.featureThatIsNoLongerRetiredIsReadableWhereARowHasItsValue` and
-`RowCacheTest.invalidatingAllRowsAlsoDiscardsTheFetchesInProgress`.
+That conversion, and its limit of 64 layouts, caused K191 to K193. [Their fix](k191-retained-values-listed-as-absent.md) replaced it.
 
-**Cost.** That conversion goes value by value, until the group is written again. A root creates at most 64 layouts for rows that also lack a
-feature which is not retired. In further such rows, all features that were retired at their write are absent.
+**Test.** `OmissionResolverTest.featureIsReadableInEveryRowThatHasItsValueWhetherOrNotItIsRetired`.

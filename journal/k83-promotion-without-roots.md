@@ -6,10 +6,11 @@
 
 **Fix.** Without `--force` or a `pass`, the command refuses if a registered root does not answer, or if none is registered.
 
-**Test.** `CanaryCommandsTest.promotionIsRefusedWhileRootDoesNotAnswer`.
+A restart of the roots had the same effect, since only their memory holds the figures. A root that already finds the canary in the first record that it gets of a
+model now marks its report as partial, and the command refuses that too. No clock is involved. Storing the verdict in the registry was rejected: only a verdict that a
+command had asked for would be stored, and roots may not write there.
 
-**Cost.** A cluster without roots needs `--force`. The figures are still only in the roots' memory, so after a restart of every root the verdict is
-`inconclusive` again.
+**Tests.** `CanaryCommandsTest.promotionIsRefusedWhileRootDoesNotAnswer` and `failedCanaryIsNotPromotedAfterEveryRootRestarts`.
 
-**Open.** `CanaryCommandsTest.failedCanaryIsNotPromotedAfterEveryRootRestarts` shows that, and is expected to fail. No fix was built. It needs the verdict in the registry, or
-the start of each root's figures in its report.
+**Cost.** A cluster without roots needs `--force`. An added root looks like a restarted one, so the canary then needs a `pass` or `--force`. A root that leaves without a successor
+still takes its figures along unnoticed. The report has a new key, which a root sends only on request, because earlier commands refuse unknown keys.
