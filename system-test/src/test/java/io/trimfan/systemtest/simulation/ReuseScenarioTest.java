@@ -1,6 +1,5 @@
 package io.trimfan.systemtest.simulation;
 
-import java.util.Arrays;
 import static io.trimfan.systemtest.simulation.ReuseFixture.CANDIDATES_PER_REQUEST;
 import static io.trimfan.systemtest.simulation.ReuseFixture.LARGE_CACHE_BYTES;
 import static io.trimfan.systemtest.simulation.ReuseFixture.SMALL_ROOT_CACHE_BYTES;
