@@ -140,6 +140,11 @@ public final class CatalogInferrer {
         }
 
         @Override
+        public boolean infersTypes() {
+            return true;
+        }
+
+        @Override
         public void rejectColumnType(int slot, String typeName) {
             columns.get(slot).reportProblem("it has type " + typeName);
         }

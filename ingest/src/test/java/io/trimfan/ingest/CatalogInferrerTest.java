@@ -196,4 +196,16 @@ class CatalogInferrerTest {
                 .containsExactly(AGE, CTR, TAGS, EMBEDDING, Feature.of("views", CANDIDATE, ValueType.INT64));
         assertThat(draft.notes()).singleElement().asString().contains("'day' is omitted");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1,000", "1,5", "12,7,3", "[deleted]", "{name}"})
+    void textColumnMayHaveAValueThatResemblesANumberOrAnArray(String caption) throws IOException {
+        Draft draft =
+                inferAndLoad(load.writeText("rows", "id,ctr,caption\n1,0.5,nice\n2,0.25,\"%s\"\n".formatted(caption)));
+
+        assertThat(draft.features())
+                .containsExactly(
+                        Feature.of("ctr", CANDIDATE, ValueType.FLOAT32),
+                        Feature.of("caption", CANDIDATE, ValueType.STRING));
+    }
 }

@@ -22,6 +22,11 @@ public interface ColumnResolver {
     /** Whether the slot is known to be a string feature, which a format without types cannot show. */
     boolean isString(int slot);
 
+    /** Whether the types of the slots are yet to be inferred from the values. */
+    default boolean infersTypes() {
+        return false;
+    }
+
     /** Whether the slot takes an event time, for which a timestamp is converted to milliseconds. */
     default boolean isEventTime(int slot) {
         return false;

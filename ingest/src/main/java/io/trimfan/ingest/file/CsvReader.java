@@ -43,6 +43,9 @@ final class CsvReader implements FeatureFileReader {
     private final List<String> names;
     private final int[] slots;
     private final BitSet stringColumns = new BitSet();
+    /** Columns of unknown type that mostly hold words, so that {@code 1,5} and {@code [deleted]} are text too. */
+    private final BitSet textColumns = new BitSet();
+
     private final CsvStrings csvStrings;
     private final DecimalMark decimalMark;
     private final CsvQuotes csvQuotes;
@@ -82,6 +85,9 @@ final class CsvReader implements FeatureFileReader {
             skipped = tokenizer.readRecord();
         } while (skipped != null && skipped.lineNumber() < header.lineNumber());
         firstRecords = readRecords();
+        if (resolver.infersTypes()) {
+            numericColumns.stream().filter(this::hasMostlyWords).forEach(textColumns::set);
+        }
         decimalMark = options.decimalMark() == DecimalMark.UNKNOWN
                 ? DecimalMark.detectMark(
                         firstRecords.stream().flatMap(this::selectNumericFields).toList(), header.separator())
@@ -128,9 +134,26 @@ final class CsvReader implements FeatureFileReader {
         }
     }
 
+    private boolean hasMostlyWords(int index) {
+        List<String> fields = firstRecords.stream()
+                .filter(record -> index < record.fields().size())
+                .map(record -> record.fields().get(index))
+                .filter(field -> !NullTexts.isNullNumber(field))
+                .toList();
+        long wordCount = fields.stream()
+                .filter(field -> !isArray(field) && !ARRAY_CHARACTERS.matchesAllOf(field))
+                .count();
+        return wordCount > 0 && 2 * wordCount >= fields.size();
+    }
+
+    private static boolean isArray(String text) {
+        return (text.startsWith("[") && text.endsWith("]")) || (text.startsWith("{") && text.endsWith("}"));
+    }
+
     private Stream<String> selectNumericFields(CsvRecord record) {
         return IntStream.range(0, Math.min(slots.length, record.fields().size()))
-                .filter(index -> slots[index] != ColumnResolver.IGNORED && !stringColumns.get(index))
+                .filter(index ->
+                        slots[index] != ColumnResolver.IGNORED && !stringColumns.get(index) && !textColumns.get(index))
                 .mapToObj(record.fields()::get);
     }
 
@@ -252,7 +275,9 @@ final class CsvReader implements FeatureFileReader {
             }
         } else if (NullTexts.CSV.contains(text)) {
             sink.setNull(slots[index]);
-        } else if ((text.startsWith("[") && text.endsWith("]")) || (text.startsWith("{") && text.endsWith("}"))) {
+        } else if (textColumns.get(index)) {
+            sink.setText(slots[index], text);
+        } else if (isArray(text)) {
             // JSON writes [1, 2], NumPy [1 2] and PostgreSQL {1,2}.
             Splitter splitter = text.contains(",") ? COMMA_SPLITTER : WHITESPACE_SPLITTER;
             sink.setTexts(

@@ -72,6 +72,11 @@ final class PartitionColumns implements ColumnResolver {
     }
 
     @Override
+    public boolean infersTypes() {
+        return resolver.infersTypes();
+    }
+
+    @Override
     public boolean isEventTime(int slot) {
         return resolver.isEventTime(slot);
     }
