@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 
 /**
  * Records which database a write-ahead log belongs to, because SQLite applies it to any file of that name. The record
@@ -18,13 +21,12 @@ final class WalOwner {
         try {
             String record = Files.readString(getRecordFile(file));
             if (record.startsWith(identifyFile(getWalFile(file)) + " ")
-                    && !record.equals(createRecord(file))
-                    && Files.size(file) > 0) {
+                    && (Files.notExists(file) || !record.equals(createRecord(file)))) {
                 throw new IOException(
-                        ("%1$s-wal is the log of a database that this file has replaced. Stop the processes that use"
+                        ("%1$s-wal is the log of a database that has been moved, deleted or replaced. Stop the processes that use"
                                         + " the store. Then put that database back, or delete %1$s-wal and %1$s-shm"
                                         + " to discard its last writes")
-                                .formatted(file.toRealPath()));
+                                .formatted(file.toFile().getCanonicalPath()));
             }
         } catch (NoSuchFileException _) {
             // The store is new or closed, or an earlier release has opened it.
@@ -47,6 +49,10 @@ final class WalOwner {
             // This is the log's first process.
         }
         Files.writeString(getRecordFile(file), record);
+        // Every user of the database must be able to read it, whatever this process's umask and user are.
+        Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
+        permissions.addAll(PosixFilePermissions.fromString("r--r--r--"));
+        Files.setPosixFilePermissions(getRecordFile(file), permissions);
     }
 
     /** The next log may reuse the inode number of a deleted one. */
@@ -70,10 +76,10 @@ final class WalOwner {
     }
 
     private static Path getWalFile(Path file) throws IOException {
-        return Path.of(file.toRealPath() + "-wal");
+        return Path.of(file.toFile().getCanonicalPath() + "-wal");
     }
 
     private static Path getRecordFile(Path file) throws IOException {
-        return Path.of(file.toRealPath() + "-wal-owner");
+        return Path.of(file.toFile().getCanonicalPath() + "-wal-owner");
     }
 }

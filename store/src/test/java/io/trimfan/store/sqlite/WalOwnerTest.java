@@ -1,12 +1,14 @@
 package io.trimfan.store.sqlite;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +38,26 @@ class WalOwnerTest {
         Files.move(Files.copy(file, file.resolveSibling("copy")), file, REPLACE_EXISTING);
 
         assertThatNoException().isThrownBy(() -> WalOwner.checkOwner(file));
+    }
+
+    @Test
+    void logOfAMovedDatabaseIsNotGivenToANewOne() throws IOException {
+        Files.move(file, file.resolveSibling("old.db"));
+        assertThatThrownBy(() -> WalOwner.checkOwner(file)).hasMessageContaining("live.db-wal is the log of");
+
+        Files.createFile(file);
+        assertThatThrownBy(() -> WalOwner.checkOwner(file)).hasMessageContaining("live.db-wal is the log of");
+    }
+
+    @Test
+    void recordHasThePermissionsOfTheDatabase() throws IOException {
+        Path recordFile = file.resolveSibling("live.db-wal-owner");
+        Files.delete(recordFile);
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw-rw-"));
+
+        WalOwner.recordOwner(file);
+
+        assertThat(Files.getPosixFilePermissions(recordFile)).isEqualTo(Files.getPosixFilePermissions(file));
     }
 
     private static void recreateFile(Path path) throws IOException {
