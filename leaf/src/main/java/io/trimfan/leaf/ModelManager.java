@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +54,9 @@ public final class ModelManager {
     private final ModelLoader loader;
     private final Set<Runnable> listeners = new CopyOnWriteArraySet<>();
     private final Map<ModelVersion, LoadedModel> loadedModels = new LinkedHashMap<>();
+    /** Loaded before the current epoch, and used only if the registry cannot be asked for their names' present content. */
+    private final Map<ModelVersion, LoadedModel> previousEpochModels = new HashMap<>();
+
     private final Set<ModelVersion> pendingLoads = new HashSet<>();
     private final Map<ModelVersion, LoadError> loadErrors = new LinkedHashMap<>();
     private final Deque<LoadedModel> drainingModels = new ArrayDeque<>();
@@ -144,6 +148,7 @@ public final class ModelManager {
         if (deployment.revision().epoch() != epoch) {
             // A registry that lost changes may have given a version's name to another artifact.
             epoch = deployment.revision().epoch();
+            previousEpochModels.putAll(loadedModels);
             loadedModels.clear();
             releaseCount++;
         }
@@ -200,6 +205,9 @@ public final class ModelManager {
                 .removeIf(model -> !required.contains(model.getName()) && !model.equals(activeModel))) {
             releaseCount++;
         }
+        List.copyOf(previousEpochModels.keySet()).stream()
+                .filter(name -> !required.contains(name))
+                .forEach(this::releasePreviousEpochModel);
         loadErrors.keySet().retainAll(required);
         for (ModelVersion name : required) {
             if (!loadedModels.containsKey(name) && pendingLoads.add(name)) {
@@ -218,6 +226,7 @@ public final class ModelManager {
                         loadErrors.remove(name);
                         if (loadEpoch == epoch) {
                             loadedModels.put(name, model);
+                            releasePreviousEpochModel(name);
                         }
                     } else {
                         recordFailure(
@@ -235,6 +244,22 @@ public final class ModelManager {
                 cause instanceof TrimfanException failure && failure.getCode() == Code.RESOURCE_EXHAUSTED);
         if (!error.equals(loadErrors.put(name, error))) {
             logger.warn("{}", error.message());
+        }
+        LoadedModel previousModel = previousEpochModels.get(name);
+        if (previousModel != null
+                && cause instanceof TrimfanException failure
+                && failure.getCode() == Code.UNAVAILABLE) {
+            loadedModels.put(name, previousModel);
+        } else {
+            releasePreviousEpochModel(name);
+        }
+    }
+
+    private void releasePreviousEpochModel(ModelVersion name) {
+        LoadedModel model = previousEpochModels.remove(name);
+        if (model != null) {
+            loadedModels.remove(name, model);
+            releaseCount++;
         }
     }
 

@@ -1,0 +1,84 @@
+package io.trimfan.leaf;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.deployment.ChangeRequest;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.transport.LeafIdentity;
+import io.trimfan.transport.ManualScheduler;
+import io.trimfan.transport.Message.DesiredState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A new epoch, in which a version's name may have other content. Version 1 is the target of a rollback from version 2. */
+class NewEpochTest {
+    private static final ChangeRequest CHANGE = ChangeRequest.of("test", "");
+    private static final Topology TOPOLOGY =
+            Topology.EMPTY.addPartitions(List.of("p0")).assignModel("click", List.of("p0"));
+
+    private final Deployment deployment = Deployment.of("click", "1", 1, CHANGE).deployVersion("2", CHANGE);
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private ModelLoader registry = createRegistry("likes");
+    private final ModelManager models =
+            new ModelManager(new LeafIdentity("cluster", "p0", "p0-0"), scheduler, name -> registry.loadModel(name));
+
+    @BeforeEach
+    void loadBothVersions() {
+        models.updateDesiredState(new DesiredState(TOPOLOGY, deployment));
+        scheduler.advanceToMillis(1000);
+    }
+
+    @Test
+    void leafWithoutTheRegistryRollsBackAndLoadsTheVersionAgainLater() {
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+        rollBackInNewEpoch();
+        assertThat(models.getState().activeModel().getName().version()).isEqualTo("1");
+
+        registry = createRegistry("views");
+        scheduler.advanceToMillis(30_000);
+
+        assertThat(models.getState().activeModel().getName().version()).isEqualTo("1");
+        assertThat(models.getState().activeModel().getSignature().getFeatures())
+                .extracting(Feature::name)
+                .containsExactly("views");
+        assertThat(models.getState().error()).isNull();
+    }
+
+    @Test
+    void versionOfThePreviousEpochIsNotUsedWhileItsReplacementLoads() {
+        registry = _ -> new CompletableFuture<>();
+        rollBackInNewEpoch();
+
+        assertThat(models.getState().activeModel().getName().version()).isEqualTo("2");
+    }
+
+    @Test
+    void versionThatTheRegistryLacksIsNotUsed() {
+        registry = createFailingRegistry(Code.NOT_FOUND);
+        rollBackInNewEpoch();
+
+        assertThat(models.getState().activeModel().getName().version()).isEqualTo("2");
+    }
+
+    private void rollBackInNewEpoch() {
+        models.updateDesiredState(new DesiredState(TOPOLOGY, deployment.withEpoch(2)));
+        scheduler.advanceToMillis(2000);
+        models.updateDesiredState(
+                new DesiredState(TOPOLOGY, deployment.withEpoch(2).deployVersion("1", CHANGE)));
+        scheduler.advanceToMillis(3000);
+    }
+
+    private static ModelLoader createRegistry(String featureName) {
+        return name -> CompletableFuture.completedFuture(TestModels.createVersion(name.version(), featureName, 1));
+    }
+
+    private static ModelLoader createFailingRegistry(Code code) {
+        return _ -> CompletableFuture.failedFuture(new TrimfanException(code, "no artifact"));
+    }
+}
