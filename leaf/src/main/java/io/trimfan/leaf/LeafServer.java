@@ -88,6 +88,10 @@ public final class LeafServer implements AutoCloseable {
 
         Runnable publisher = () -> publishRecord(manager.getState(), node.resolveAdvertisedAddress(port));
         manager.addListener(publisher);
+        manager.addListener(() -> {
+            DesiredState adopted = manager.getState().desiredState();
+            registry.checkAdoptedRecords(adopted.topology(), adopted.deployment());
+        });
         eventLoops.getSchedulers().getFirst().execute(publisher);
     }
 

@@ -45,6 +45,7 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
     private final RetryingTask task = new RetryingTask("registry-watch", this::refreshState);
     private final Set<String> changedPaths = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ClusterState deliveredState;
+    private volatile @Nullable AdoptedRecords adoptedRecords;
     private volatile boolean isSynchronized;
     private final AtomicBoolean hasReconnected = new AtomicBoolean();
 
@@ -74,6 +75,14 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
         return isSynchronized;
     }
 
+    void checkAdoptedRecords(AdoptedRecords records) {
+        adoptedRecords = records;
+        ClusterState state = deliveredState;
+        if (state == null || records.findUnknownEpoch(state).isPresent()) {
+            task.requestRun();
+        }
+    }
+
     @Override
     public void process(WatchedEvent event) {
         String path = event.getPath();
@@ -93,12 +102,33 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
     }
 
     private void refreshState() {
-        ClusterState state = session.runOperation(this::readState);
+        ClusterState state = session.runOperation(this::readCheckedState);
         isSynchronized = true;
         if (!state.equals(deliveredState)) {
             listener.accept(state);
             deliveredState = state;
         }
+    }
+
+    private ClusterState readCheckedState(Znodes znodes) {
+        AdoptedRecords adopted = adoptedRecords;
+        ClusterState state = readState(znodes);
+        if (adopted == null || adopted.findUnknownEpoch(state).isEmpty()) {
+            return state;
+        }
+        // Usually the peer was only faster than this node's member.
+        znodes.syncWithLeader();
+        invalidateRevisedRecords();
+        ClusterState current = readState(znodes);
+        adopted.findUnknownEpoch(current)
+                .ifPresent(epoch -> EpochReports.createReport(znodes, current.clusterId(), epoch));
+        return current;
+    }
+
+    private void invalidateRevisedRecords() {
+        valueByPath
+                .keySet()
+                .removeIf(path -> path.equals(RegistryPaths.TOPOLOGY) || path.startsWith(RegistryPaths.DEPLOYMENTS));
     }
 
     private ClusterState readState(Znodes znodes) {
@@ -109,10 +139,7 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
         }
         // No watch fires for a change that the registry has lost, and a session can survive that.
         if (hasReconnected.getAndSet(false)) {
-            valueByPath
-                    .keySet()
-                    .removeIf(
-                            path -> path.equals(RegistryPaths.TOPOLOGY) || path.startsWith(RegistryPaths.DEPLOYMENTS));
+            invalidateRevisedRecords();
         }
         // A new epoch may follow a loss of changes, for which no other watch fires.
         if (changedPaths.remove(RegistryPaths.CLUSTER)) {

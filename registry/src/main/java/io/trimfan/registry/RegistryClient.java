@@ -1,10 +1,12 @@
 package io.trimfan.registry;
 
 import io.trimfan.core.deployment.ClusterState;
+import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.Names;
 import io.trimfan.core.deployment.RootRecord;
+import io.trimfan.core.deployment.Topology;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.storage.BlobStore;
 import io.trimfan.registry.storage.ModelManifest;
@@ -14,6 +16,7 @@ import io.trimfan.registry.storage.RegistrySession;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process's access to the registry. Thread-safe. Watches and the registration outlast outages and session expiry;
@@ -45,6 +48,11 @@ public final class RegistryClient implements AutoCloseable {
     /** Like {@link #watchCluster}, with only the topology and the deployment that {@code partition} serves. */
     public void watchPartition(String partition, Consumer<ClusterState> listener) {
         watchers.add(new ClusterWatcher(session, Names.checkName("partition", partition), listener));
+    }
+
+    /** Starts an epoch if the registry has lost these records, which this node may have adopted from a peer. Never blocks. */
+    public void checkAdoptedRecords(Topology topology, @Nullable Deployment deployment) {
+        watchers.forEach(watcher -> watcher.checkAdoptedRecords(new AdoptedRecords(topology, deployment)));
     }
 
     /** Whether the registry is reachable and every watch has caught up with it. */

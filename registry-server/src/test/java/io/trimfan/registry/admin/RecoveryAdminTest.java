@@ -267,6 +267,31 @@ class RecoveryAdminTest {
                 .containsExactly(true, false);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostChangeThatAPeerPassedOnStartsAnEpoch(boolean isRevisionReused) throws IOException {
+        resetServer();
+        RegistryClient client = REGISTRY.createCluster();
+        Deployment lost = new RolloutAdmin(client).getDeployment("click").deployVersion("2", createRequest());
+        if (isRevisionReused) {
+            client.getSession().runTransaction(transaction -> {
+                transaction.putDeployment(
+                        new Deployment("click", lost.revision(), "1", null, List.of(), lost.history()));
+                return true;
+            });
+        }
+        List<ClusterState> states = new CopyOnWriteArrayList<>();
+        RegistryClient leaf = REGISTRY.connectClient();
+        leaf.watchPartition("p0", states::add);
+        await().until(() -> !states.isEmpty());
+
+        leaf.checkAdoptedRecords(states.getLast().topology(), lost);
+
+        await().until(() ->
+                states.getLast().deployments().get("click").revision().isAfter(lost.revision()));
+        assertThat(states.getLast().deployments().get("click").stableVersion()).isEqualTo("1");
+    }
+
     private void assertRestoreIsInvisible(RegistryClient client) {
         assertThat(new TopologyAdmin(client).getTopology().modelByPartition()).isEmpty();
         if (!new RolloutAdmin(client).listDeployments().isEmpty()) {

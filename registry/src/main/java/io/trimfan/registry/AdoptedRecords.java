@@ -1,0 +1,36 @@
+package io.trimfan.registry;
+
+import io.trimfan.core.deployment.Canary;
+import io.trimfan.core.deployment.ClusterState;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.Topology;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The records that a leaf follows, which it may have got from a root before the registry. */
+record AdoptedRecords(Topology topology, @Nullable Deployment deployment) {
+    /** Returns the epoch of a record here that {@code state} neither has nor supersedes. */
+    OptionalLong findUnknownEpoch(ClusterState state) {
+        if (topology.revision().isAfter(state.topology().revision())
+                || (topology.revision().equals(state.topology().revision())
+                        && !topology.modelByPartition().equals(state.topology().modelByPartition()))) {
+            return OptionalLong.of(topology.revision().epoch());
+        }
+        Deployment stored = deployment == null ? null : state.deployments().get(deployment.model());
+        if (deployment == null || stored == null || stored.revision().isAfter(deployment.revision())) {
+            return OptionalLong.empty();
+        }
+        // A root of an earlier release passes on only some of a record's fields.
+        boolean isSameChange = stored.revision().equals(deployment.revision())
+                && stored.stableVersion().equals(deployment.stableVersion())
+                && findCanaryVersion(stored).equals(findCanaryVersion(deployment));
+        return isSameChange
+                ? OptionalLong.empty()
+                : OptionalLong.of(deployment.revision().epoch());
+    }
+
+    private static Optional<String> findCanaryVersion(Deployment deployment) {
+        return Optional.ofNullable(deployment.canary()).map(Canary::version);
+    }
+}
