@@ -13,6 +13,7 @@ import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.deployment.Canary;
+import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.feature.Feature;
@@ -122,6 +123,13 @@ final class SimulatedCluster implements AutoCloseable {
                 new LeafIdentity(SimulatedRegistry.CLUSTER_ID, partition, leafId),
                 process,
                 name -> loadModel(process, name));
+        process.isShadowVersion = version -> {
+            Deployment deployment = models.getState().desiredState().deployment();
+            Canary canary = deployment == null ? null : deployment.canary();
+            return canary != null
+                    && canary.mode() == Canary.Mode.SHADOW
+                    && canary.version().equals(version);
+        };
         MeterRegistry meters = new SimpleMeterRegistry();
 
         RowAssembler rows = new RowAssembler(rowCacheBytes, rowCaches.size(), meters);

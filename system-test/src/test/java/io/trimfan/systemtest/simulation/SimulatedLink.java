@@ -69,8 +69,10 @@ final class SimulatedLink implements Link {
         }
         if (message instanceof Message.ScoreRequest || message instanceof Message.ScoreReply) {
             long endNanos = process.consumeFrameCpu(scoringNanos);
+            boolean isShadow =
+                    message instanceof Message.ScoreReply reply && process.isShadowVersion.test(reply.version());
             for (long nanos = endNanos - scoringNanos + PROGRESS_INTERVAL_NANOS;
-                    nanos < endNanos;
+                    nanos < endNanos && !isShadow;
                     nanos += PROGRESS_INTERVAL_NANOS) {
                 for (SimulatedLink link : process.links) {
                     link.sendProgressAt(nanos);
@@ -92,7 +94,7 @@ final class SimulatedLink implements Link {
         return bytes.readableBytes();
     }
 
-    /** Stands in for the leaf's own reports, which need a clock that advances while it scores. */
+    /** Stands in for the leaf's own reports, which need a clock that advances while it scores. A shadow frame has none. */
     private void sendProgressAt(long nanos) {
         if (hasSentWelcome) {
             lastDeliveryNanos = Math.max(lastDeliveryNanos, nanos);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
@@ -30,6 +31,9 @@ final class SimulatedProcess implements Scheduler {
     ToLongFunction<String> scoringNanos = _ -> 0;
     /** The CPU time that a leaf takes in addition for each row. */
     long rowScoringNanos;
+
+    /** Whether a leaf scores a version as a shadow. */
+    Predicate<String> isShadowVersion = _ -> false;
 
     boolean registryReachable = true;
     boolean crashed;
