@@ -84,6 +84,11 @@ final class CheckRun {
         });
     }
 
+    /** See {@link EventCheck#setEarlierRuleAllowed}. */
+    void setEarlierRuleAllowed(boolean isAllowed) {
+        eventCheck.setEarlierRuleAllowed(isAllowed);
+    }
+
     void addViolation(Violation violation) {
         pendingViolations.add(violation);
     }

@@ -20,6 +20,10 @@ record ClusterAccess(
 
     static final List<String> ROOTS = List.of("r0", "r1", AUDIT_ROOT);
 
+    ClusterAccess withExecutable(Path newExecutable) {
+        return new ClusterAccess(newExecutable, clusterFile, outputDirectory, credentials, rootAddresses);
+    }
+
     String getRootAddress(String root) {
         return rootAddresses.get(ROOTS.indexOf(root));
     }

@@ -50,6 +50,15 @@ final class Disk {
         replaceDirectory(source.copy, getDataDirectory());
     }
 
+    /** Whether Ratis's state machine directory, {@code raft/GROUP/sm}, has a snapshot. */
+    boolean hasSnapshot() {
+        try (Stream<Path> paths = Files.walk(getDataDirectory().resolve("raft"), 3)) {
+            return paths.anyMatch(path -> path.getParent().endsWith("sm"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     void eraseData() {
         runCommand("rm -rf", getDataDirectory());
     }

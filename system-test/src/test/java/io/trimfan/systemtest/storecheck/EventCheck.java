@@ -33,19 +33,29 @@ final class EventCheck {
     private static final Duration MAX_EXPIRY_DELAY = Duration.ofSeconds(2);
     private static final int STREAM_LENGTH = 5;
 
-    private record Expectation(long id, int score, String description, long nanos) {}
+    /** An expected score that the stream's first audit determines. */
+    private static final int FIRST_AUDITED_SCORE = Integer.MIN_VALUE;
+
+    private record Expectation(long id, AtomicInteger score, String description, long nanos) {}
 
     private final StoreClient client;
-
     private final Consumer<Violation> violations;
     private final AtomicLong nextId = new AtomicLong(EntityRange.STREAMS.firstId());
     private final AtomicInteger callCount = new AtomicInteger();
     private final Queue<Expectation> expectations = new ConcurrentLinkedQueue<>();
+    private volatile boolean isEarlierRuleAllowed;
 
     EventCheck(StoreClient client, Consumer<Violation> violations) {
         this.client = client;
-
         this.violations = violations;
+    }
+
+    /**
+     * An earlier release may drop an update that precedes its write. While that is allowed, such a stream may have any result, but
+     * it must keep that result on every replica, also after a later release has replayed the log.
+     */
+    void setEarlierRuleAllowed(boolean isAllowed) {
+        isEarlierRuleAllowed = isAllowed;
     }
 
     void deliverStream(RandomGenerator random) {
@@ -93,7 +103,10 @@ final class EventCheck {
         List<CounterEvent> deliveries = new ArrayList<>(events);
         Collections.shuffle(deliveries, random);
         deliveries.forEach(event -> deliverEvent(id, event));
-        expectScore(id, CounterEvent.computeScore(events), deliveries.toString());
+        expectScore(
+                id,
+                isEarlierRuleAllowed ? FIRST_AUDITED_SCORE : CounterEvent.computeScore(events),
+                deliveries.toString());
     }
 
     /** Concurrent updates of different features both survive, and no earlier event undoes a deletion. */
@@ -165,7 +178,7 @@ final class EventCheck {
     }
 
     private void expectScore(long id, int score, String description) {
-        expectations.add(new Expectation(id, score, description, System.nanoTime()));
+        expectations.add(new Expectation(id, new AtomicInteger(score), description, System.nanoTime()));
     }
 
     private boolean auditBatch(List<Expectation> batch) {
@@ -176,12 +189,13 @@ final class EventCheck {
         }
         for (int index = 0; index < scores.length; index++) {
             Expectation expected = batch.get(index);
-            if (scores[index] != expected.score) {
+            expected.score.compareAndSet(FIRST_AUDITED_SCORE, scores[index]);
+            if (scores[index] != expected.score.get()) {
                 reportViolation("candidate %d has %s, expected %s since %s, after %s"
                         .formatted(
                                 expected.id,
                                 CounterEvent.describeScore(scores[index]),
-                                CounterEvent.describeScore(expected.score),
+                                CounterEvent.describeScore(expected.score.get()),
                                 StoreHistory.formatTime(expected.nanos),
                                 expected.description));
             }

@@ -1,5 +1,7 @@
 package io.trimfan.systemtest.storecheck;
 
+import static java.util.stream.Collectors.joining;
+
 import io.trimfan.systemtest.blackbox.Commands;
 import io.trimfan.systemtest.blackbox.JsonText;
 import io.trimfan.systemtest.storecheck.Network.Host;
@@ -8,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -17,11 +20,19 @@ import java.util.stream.Stream;
  * @param roots the processes of {@link ClusterAccess#ROOTS}
  */
 record IsolatedCluster(
-        Network network, StoreNodes store, StoreNodes foreignStore, List<NodeProcess> roots, ClusterAccess access) {
+        Network network,
+        StoreNodes store,
+        StoreNodes foreignStore,
+        List<NodeProcess> registryMembers,
+        List<NodeProcess> roots,
+        List<NodeProcess> leaves,
+        ClusterAccess access) {
     private static final int PORT = 7100;
     private static final int ADMIN_PORT = 7103;
 
-    static IsolatedCluster start(Installation installation, int shardCount, List<String> storeOptions) {
+    /** With {@code isRedundant}, any one leaf or registry member may stop. */
+    static IsolatedCluster start(
+            Installation installation, int shardCount, IntFunction<String> storeOptions, boolean isRedundant) {
         Network network = new Network();
         Path clusterFile = installation.directory().resolve("cluster.yaml");
         Path credentialsFile = installation.getCredentialsFile();
@@ -44,10 +55,18 @@ record IsolatedCluster(
             store.addListener(shard, network.addHost());
         }
         store.startNodes();
-        String registry = startRegistry(installation, network.addHost());
+        List<NodeProcess> registryMembers = startRegistry(
+                installation,
+                Stream.generate(network::addHost).limit(isRedundant ? 3 : 1).toList());
+        String registry = registryMembers.stream()
+                .map(member -> member.getHost().address() + ":" + PORT)
+                .collect(joining(","));
         store.waitUntilHealthy();
 
-        List<NodeProcess> roots = startScoringNodes(installation, network, registry, store.getUri());
+        List<NodeProcess> scoringNodes =
+                startScoringNodes(installation, network, registry, store.getUri(), isRedundant ? 2 : 1);
+        List<NodeProcess> roots = scoringNodes.subList(0, ClusterAccess.ROOTS.size());
+        List<NodeProcess> leaves = scoringNodes.subList(roots.size(), scoringNodes.size());
         List<String> rootAddresses =
                 roots.stream().map(NodeProcess::getHttpAddress).toList();
         JsonText.writeFile(
@@ -64,7 +83,7 @@ record IsolatedCluster(
                 installation.directory(),
                 JsonText.readFile(credentialsFile),
                 rootAddresses);
-        return new IsolatedCluster(network, store, foreignStore, roots, access);
+        return new IsolatedCluster(network, store, foreignStore, registryMembers, roots, leaves, access);
     }
 
     /** Restarts the audit root, and lets it reach only the replica with {@code replicaIndex} of each shard. */
@@ -93,18 +112,25 @@ record IsolatedCluster(
         }
     }
 
-    private static String startRegistry(Installation installation, Host host) {
-        String command = "registry --id=1 --port=%d --members=%s:7101:7102:%d --data-directory=/run/registry"
-                .formatted(PORT, host.address(), ADMIN_PORT);
-        NodeProcess registry = new NodeProcess(installation, "registry", host, ADMIN_PORT, command);
-        registry.start();
-        registry.waitForEndpoint("/health/ready");
-        return host.address() + ":" + PORT;
+    private static List<NodeProcess> startRegistry(Installation installation, List<Host> hosts) {
+        String addresses = hosts.stream()
+                .map(host -> host.address() + ":7101:7102:" + ADMIN_PORT)
+                .collect(joining(","));
+        List<NodeProcess> members = new ArrayList<>();
+        for (Host host : hosts) {
+            int id = members.size() + 1;
+            String command = "registry --id=%d --port=%d --members=%s --data-directory=/run/registry-%d"
+                    .formatted(id, PORT, addresses, id);
+            members.add(new NodeProcess(installation, "registry-" + id, host, ADMIN_PORT, command));
+        }
+        members.forEach(NodeProcess::start);
+        members.forEach(member -> member.waitForEndpoint("/health/ready"));
+        return members;
     }
 
-    /** Starts the roots and the leaves, and returns the roots. */
+    /** Starts and returns the roots, followed by the leaves. */
     private static List<NodeProcess> startScoringNodes(
-            Installation installation, Network network, String registry, String storeUri) {
+            Installation installation, Network network, String registry, String storeUri, int leavesPerPartition) {
         String options = " --id=%s --advertise=%s --threads=1 --warm-up=off --port=" + PORT + " --registry=" + registry;
         List<NodeProcess> nodes = new ArrayList<>();
         for (String id : ClusterAccess.ROOTS) {
@@ -116,15 +142,17 @@ record IsolatedCluster(
         List<NodeProcess> roots = List.copyOf(nodes);
         for (String partition : Stream.concat(Group.PARTITIONS.stream(), Stream.of(CounterEvent.PARTITION))
                 .toList()) {
-            Host host = network.addHost();
-            String id = partition + "-0";
-            String command =
-                    "leaf --row-cache-megabytes=16 --partition=%s --admin-port=%d".formatted(partition, ADMIN_PORT)
-                            + options.formatted(id, host.address());
-            nodes.add(new NodeProcess(installation, id, host, ADMIN_PORT, command));
+            for (int replica = 0; replica < leavesPerPartition; replica++) {
+                Host host = network.addHost();
+                String id = partition + "-" + replica;
+                String command =
+                        "leaf --row-cache-megabytes=16 --partition=%s --admin-port=%d".formatted(partition, ADMIN_PORT)
+                                + options.formatted(id, host.address());
+                nodes.add(new NodeProcess(installation, id, host, ADMIN_PORT, command));
+            }
         }
         nodes.forEach(NodeProcess::start);
         roots.forEach(root -> root.waitForEndpoint("/health/ready"));
-        return roots;
+        return nodes;
     }
 }

@@ -34,12 +34,14 @@ final class NodeProcess {
     private final Host host;
     private final int httpPort;
     private final List<String> arguments;
+    private Path executable;
     private Process process;
     private boolean isPaused;
 
     /** The words of {@code command} are separated by spaces, and the first is the role. */
     NodeProcess(Installation installation, String name, Host host, int httpPort, String command) {
         this.installation = installation;
+        executable = installation.executable;
         this.name = name;
         this.host = host;
         this.httpPort = httpPort;
@@ -70,6 +72,11 @@ final class NodeProcess {
         return isStarted() && !isPaused;
     }
 
+    /** Takes effect at the next start. */
+    void setExecutable(Path executable) {
+        this.executable = executable;
+    }
+
     /** Starts the node with additional {@code options}, unless it is started. */
     void start(String... options) {
         start(Map.of(), options);
@@ -97,7 +104,7 @@ final class NodeProcess {
             return;
         }
         ProcessBuilder builder =
-                new ProcessBuilder("nsenter", "--net=/run/netns/" + host.name(), installation.executable.toString());
+                new ProcessBuilder("nsenter", "--net=/run/netns/" + host.name(), executable.toString());
         builder.command().addAll(arguments);
         builder.command().addAll(List.of("--host=0.0.0.0", "--credentials=" + installation.getCredentialsFile()));
         builder.command().addAll(List.of(options));
@@ -155,5 +162,10 @@ final class NodeProcess {
         }
         process = null;
         isPaused = false;
+    }
+
+    @Override
+    public String toString() {
+        return name;
     }
 }

@@ -48,6 +48,12 @@ public final class StoreCheck implements Callable<Integer> {
     @Option(names = "--trimfan", paramLabel = "FILE", description = "The executable to check.")
     private Path executable = Path.of("bin/trimfan");
 
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "FILE",
+            description = "Starts with this executable, and upgrades each node in place of the schedules.")
+    private Path earlierExecutable;
+
     @Option(names = "--output", paramLabel = "DIRECTORY", description = "Receives a directory with logs and histories.")
     private Path outputDirectory = Path.of("target");
 
@@ -85,19 +91,21 @@ public final class StoreCheck implements Callable<Integer> {
     }
 
     private int checkIsolatedCluster(Path directory, StoreHistory history) {
+        boolean isUpgrade = earlierExecutable != null;
         IsolatedCluster cluster = IsolatedCluster.start(
-                new Installation(executable, directory),
+                new Installation(isUpgrade ? earlierExecutable : executable, directory),
                 shardCount,
-                isVoteGuardDisabled ? List.of("--unsafe-disable-vote-guard") : List.of());
+                isUpgrade ? _ -> "" : this::formatStoreOptions,
+                isUpgrade);
         CheckRun run = new CheckRun(cluster.access(), history, deadlineMillis, seed);
         StatusCheck statusCheck = new StatusCheck(cluster, run::addViolation);
+        run.setEarlierRuleAllowed(isUpgrade);
         run.setUpData();
         CpuPressure.startReports();
-        cluster.store().listNodes().forEach(StoreNode::copyDisk);
-        cluster.store().waitUntilHealthy();
-        for (int index = 0; index < scheduleCount && run.canContinue(); index++) {
-            SplittableRandom random = new SplittableRandom(seed + index);
-            run.runSchedule("schedule-" + (seed + index), () -> injectFaults(cluster, history, statusCheck, random));
+        if (isUpgrade) {
+            new RollingUpgrade(cluster, history, statusCheck, executable, new SplittableRandom(seed)).runStages(run);
+        } else {
+            runSchedules(cluster, history, statusCheck, run);
         }
         for (int index = 0; index <= StoreNodes.VOTERS_PER_SHARD && run.canContinue(); index++) {
             int replicaIndex = index;
@@ -107,6 +115,20 @@ public final class StoreCheck implements Callable<Integer> {
             cluster.saveDisks();
         }
         return run.printResult();
+    }
+
+    /** Even shards purge their log every few entries, so a replica catches up by snapshot there, and by log elsewhere. */
+    private String formatStoreOptions(int shard) {
+        return "--snapshot-megabytes=" + shard % 2 + (isVoteGuardDisabled ? " --unsafe-disable-vote-guard" : "");
+    }
+
+    private void runSchedules(IsolatedCluster cluster, StoreHistory history, StatusCheck statusCheck, CheckRun run) {
+        cluster.store().listNodes().forEach(StoreNode::copyDisk);
+        cluster.store().waitUntilHealthy();
+        for (int index = 0; index < scheduleCount && run.canContinue(); index++) {
+            SplittableRandom random = new SplittableRandom(seed + index);
+            run.runSchedule("schedule-" + (seed + index), () -> injectFaults(cluster, history, statusCheck, random));
+        }
     }
 
     private void injectFaults(

@@ -10,6 +10,7 @@ import io.trimfan.systemtest.storecheck.NodeProcess.Installation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,17 +23,17 @@ final class StoreNodes {
     private final Installation installation;
     private final String name;
     private final List<Host> foundingHosts;
-    private final List<String> options;
+    private final IntFunction<String> optionsByShard;
     private final List<StoreNode> voters = new ArrayList<>();
     private final List<StoreNode> listeners = new ArrayList<>();
     private int lastId;
 
-    /** Defines a voter on each of {@code foundingHosts}, and starts none. Every node gets {@code options}. */
-    StoreNodes(Installation installation, String name, List<Host> foundingHosts, List<String> options) {
+    /** Defines a voter on each of {@code foundingHosts}, and starts none. */
+    StoreNodes(Installation installation, String name, List<Host> foundingHosts, IntFunction<String> optionsByShard) {
         this.installation = installation;
         this.name = name;
         this.foundingHosts = foundingHosts;
-        this.options = options;
+        this.optionsByShard = optionsByShard;
         foundingHosts.forEach(host -> voters.add(createNode(voters.size() / VOTERS_PER_SHARD, host, "")));
     }
 
@@ -131,16 +132,8 @@ final class StoreNodes {
         int id = ++lastId;
         String nodeName = name + "-" + id;
         Disk disk = new Disk(nodeName);
-        // Even shards purge their log every few entries, so a replica catches up by snapshot there, and by log
-        // elsewhere.
-        String command = "store --id=%d --members=%s --data-directory=%s --snapshot-megabytes=%d%s %s"
-                .formatted(
-                        id,
-                        formatMembers(),
-                        disk.getDataDirectory(),
-                        shard % 2,
-                        listenerOptions,
-                        String.join(" ", options));
+        String command = "store --id=%d --members=%s --data-directory=%s%s %s"
+                .formatted(id, formatMembers(), disk.getDataDirectory(), listenerOptions, optionsByShard.apply(shard));
         return new StoreNode(
                 id, shard, new NodeProcess(installation, nodeName, host, StoreNode.ADMIN_PORT, command), disk);
     }
