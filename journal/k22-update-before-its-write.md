@@ -13,6 +13,7 @@ feature is kept. The update is still reported as `NOTHING_TO_UPDATE`, which is t
 **What does not commute.** An update of several groups is skipped whole if one is missing. To honour that in every order, a late deletion of one
 group would have to undo the update in the others, which needs their history. Applying each group's part independently would commute, but
 breaks the documented atomic skip. So such an update is held whole, and one that has been applied stays applied.
+That is still open: `EventOrderPropertyTest.updateOfTwoGroupsCommutesWithTheLaterFirstWriteOfOne` is expected to fail.
 
 **Test.** `EventOrderPropertyTest` and the store check's `EventCheck` now deliver each event once, apart from random repeats, and in any order.
 `ChangeRuleTest` covers the bounds, and `FeatureStoreContract.heldUpdateSurvivesACopy` the transfers.

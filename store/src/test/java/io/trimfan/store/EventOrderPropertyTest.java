@@ -22,6 +22,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares shuffled and redelivered events with a map to which they were applied once, in the order of their times. */
 class EventOrderPropertyTest {
@@ -53,6 +55,20 @@ class EventOrderPropertyTest {
                 new Random(seed), List.of(Kind.WRITE, Kind.WRITE, Kind.UPDATE, Kind.UPDATE, Kind.DELETION));
     }
 
+    @Test
+    @ExpectedToFail("K22: whether an entity has all groups of an update is judged at the update's arrival")
+    void updateOfTwoGroupsCommutesWithTheLaterFirstWriteOfOne() {
+        Random random = new Random(1);
+        Map<String, FeatureValue> values = new HashMap<>();
+        EntityEvent firstWrite = drawEvent(random, Kind.WRITE, LAYOUTS.getFirst(), COMMIT_MILLIS - 3, values);
+        EntityEvent update =
+                drawEvent(random, Kind.UPDATE_OF_ALL_GROUPS, LAYOUTS.getFirst(), COMMIT_MILLIS - 2, values);
+        EntityEvent secondWrite = drawEvent(random, Kind.WRITE, LAYOUTS.getLast(), COMMIT_MILLIS - 1, values);
+
+        assertThat(applyEvents(List.of(firstWrite, secondWrite, update)))
+                .isEqualTo(applyEvents(List.of(firstWrite, update, secondWrite)));
+    }
+
     private static void assertOrderIndependent(Random random, List<Kind> kinds) {
         Map<String, FeatureValue> expected = new HashMap<>();
         long eventMillis = COMMIT_MILLIS - 1000;
@@ -70,6 +86,10 @@ class EventOrderPropertyTest {
         }
         Collections.shuffle(deliveries, random);
 
+        assertThat(applyEvents(deliveries)).as("the row after %s", deliveries).isEqualTo(expected);
+    }
+
+    private static Map<String, FeatureValue> applyEvents(List<EntityEvent> deliveries) {
         ChangeRule rule = new ChangeRule(LAYOUTS_BY_ID::get);
         StoredEntity entity = StoredEntity.ABSENT;
         long revision = 1;
@@ -83,10 +103,9 @@ class EventOrderPropertyTest {
             }
             entity = result.entity();
         }
-        Map<String, FeatureValue> actual = entity.hasRow()
+        return entity.hasRow()
                 ? RowFormat.decode(entity.row(), LAYOUTS_BY_ID::get).toValues()
                 : Map.of();
-        assertThat(actual).as("the row after %s", deliveries).isEqualTo(expected);
     }
 
     /** Also applies the event to {@code expected}. */
