@@ -57,7 +57,9 @@ class ReleaseArchiveTest {
         }
         for (String megabytes : List.of("2_048", "'2048'")) {
             Files.writeString(directory.resolve("root.yaml"), "cache_megabytes: " + megabytes);
-            assertThat(runScript("TRIMFAN_ROOT_JAVA_OPTIONS=-XX:+PrintCommandLineFlags bin/trimfan root --config root.yaml").stdout())
+            assertThat(runScript(
+                                    "TRIMFAN_ROOT_JAVA_OPTIONS=-XX:+PrintCommandLineFlags bin/trimfan root --config root.yaml")
+                            .stdout())
                     .contains("ErgoHeapSizeLimit=" + (5120L << 20));
         }
     }
