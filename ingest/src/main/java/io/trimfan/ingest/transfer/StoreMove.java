@@ -27,14 +27,15 @@ public final class StoreMove {
     public static EntityCounts moveStore(
             String sourceUri, Credentials sourceCredentials, String targetUri, Credentials targetCredentials) {
         StoreMove move = new StoreMove(sourceUri, sourceCredentials);
+        EntityCounts counts;
         try {
-            EntityCounts counts = StoreTransfer.fillStore(move::openSource, targetUri, targetCredentials);
-            move.confirmFence();
-            return counts;
+            counts = StoreTransfer.fillStore(move::openSource, targetUri, targetCredentials);
         } catch (RuntimeException e) {
             move.undoFence(e);
             throw e;
         }
+        move.confirmFence();
+        return counts;
     }
 
     /** Runs only once the target has been found usable. */
@@ -58,11 +59,25 @@ public final class StoreMove {
 
     /** Also takes the fence back from a move that started later, and may still fail. */
     private void confirmFence() {
-        if (!FeatureStore.setFenced(sourceUri, sourceCredentials, true, ownerId)) {
-            wasFenced = false;
+        boolean wasStillFenced;
+        try {
+            wasStillFenced = FeatureStore.setFenced(sourceUri, sourceCredentials, true, ownerId);
+        } catch (TrimfanException e) {
+            // The call may have taken the fence from a move that has succeeded, so the fence must stay.
             throw new TrimfanException(
+                    e.getCode(),
+                    e,
+                    "cannot confirm that the source took no writes during the copy: %s. Repeat the copy with a new, empty target,"
+                            + " or run 'trimfan admin resume-store-writes' to keep using the source",
+                    e.getMessage());
+        }
+        if (!wasStillFenced) {
+            TrimfanException failure = new TrimfanException(
                     TrimfanException.Code.FAILED_PRECONDITION,
                     "the source's writes were resumed during the copy; repeat it with a new, empty target");
+            wasFenced = false;
+            undoFence(failure);
+            throw failure;
         }
     }
 

@@ -23,6 +23,10 @@ import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -183,6 +187,24 @@ class StoreTransferTest {
         catalog = Catalog.of(layout.getFeatures());
 
         assertThat(restoreBackup()).isEqualTo(counts);
+    }
+
+    @Test
+    void failedConfirmationKeepsTheFenceOnWhichAnotherMoveMayRely() throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:" + getUri("source"));
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TABLE fence_owner (id INTEGER NOT NULL)");
+            statement.execute("CREATE TABLE calls (id INTEGER PRIMARY KEY)");
+            statement.execute(
+                    "CREATE TRIGGER fail_second_fence AFTER INSERT ON fence_owner BEGIN INSERT INTO calls VALUES (1); END");
+        }
+
+        assertThatThrownBy(() -> moveSource("target")).hasMessageContaining("resume-store-writes");
+
+        assertFailure(
+                source.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags", 1))),
+                Code.FAILED_PRECONDITION,
+                "takes no writes");
     }
 
     private EntityCounts restoreBackup() {
