@@ -74,6 +74,8 @@ record ServerInfo(Map<String, String> fields) {
                 .mapToObj(index -> fields.get("slave" + index))
                 .filter(Objects::nonNull)
                 .map(Splitter.on(',').withKeyValueSeparator(Splitter.on('=').limit(2))::split)
+                // 'valkey-cli --rdb' has no port and cannot be promoted. If it were online, WAIT could count it.
+                .filter(replica -> !"0".equals(replica.get("port")) || "online".equals(replica.get("state")))
                 .filter(replica -> stateFilter.test(replica.getOrDefault("state", "")))
                 .map(replica -> replica.get("ip") + ":" + replica.get("port"))
                 .sorted()
