@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Moves the leadership to another voter when this node stops, holds up the writes, or cannot be reached. */
 final class LeaderHandover {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderHandover.class);
-    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
+    static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
 
     /** Ratis acknowledges nothing that the leader has not synced and applied, and a stalled leader still sends heartbeats. */
     private static final Duration MAX_LAG = Duration.ofSeconds(1);

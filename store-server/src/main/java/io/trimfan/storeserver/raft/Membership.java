@@ -2,11 +2,14 @@ package io.trimfan.storeserver.raft;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.peer.PeerMethod;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,11 @@ public final class Membership {
      */
     private static final Duration MAX_SILENCE = Duration.ofSeconds(2);
 
+    /** Writes wait during a transfer of the leadership, so none goes to a voter that may have just failed. */
+    private static final Duration MAX_SUCCESSOR_SILENCE = Duration.ofMillis(500);
+
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final int MAX_VOTER_LAG = 1000;
 
     private final RaftServer.Division division;
@@ -110,6 +118,7 @@ public final class Membership {
             throw new TrimfanException(
                     Code.RESOURCE_EXHAUSTED, "the shard has its limit of %d listeners", MAX_LISTENER_COUNT);
         }
+        sender.removeFormerMembers();
         List<StoreMember> remaining = excludeListeners(members, MAX_SILENCE);
         if (remaining.size() < members.size()) {
             replaceMembers(members, remaining);
@@ -136,11 +145,50 @@ public final class Membership {
                 .filter(member -> member.id() != oldId)
                 .map(member -> member.id() == newId ? member.withVoter(true) : member)
                 .toList();
-        if (members.stream().noneMatch(member -> member.id() == newId) || !isCaughtUp(newId)) {
+        if (members.stream().noneMatch(member -> member.id() == newId) || !isCaughtUp(newId, MAX_SILENCE)) {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION, "new=%d is not a listener that has caught up with this shard", newId);
         }
-        replaceMembers(members, replaced);
+        if (!isCaughtUp(oldId, MAX_SUCCESSOR_SILENCE)) {
+            replaceMembers(members, replaced);
+            return;
+        }
+        // In a joint configuration, Ratis lets neither the new voter vote nor the old one lead. So an election needs
+        // both of
+        // the voters that stay, and only the old one may be the leader whose failure causes it.
+        try {
+            ratis.transferLeadership(ShardPeers.toPeerId(oldId), LeaderHandover.TRANSFER_TIMEOUT);
+        } catch (TrimfanException e) {
+            LOG.warn("Node {} has not taken the leadership for its replacement: {}", oldId, e.getMessage());
+        }
+        byte[] body = ByteBuffer.allocate(2 * Integer.BYTES)
+                .putInt(oldId)
+                .putInt(newId)
+                .array();
+        retryAfterTransfer(() -> {
+            if (division.getInfo().isLeader()) {
+                replaceMembers(members, replaced);
+            } else {
+                peers.callNode(oldId, PeerMethod.REPLACE_VOTER, body, CHANGE_TIMEOUT);
+            }
+        });
+    }
+
+    /** A leader refuses changes until a transfer has ended, and a new one until it has heard from the listener. */
+    private static void retryAfterTransfer(Runnable change) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                change.run();
+                return;
+            } catch (TrimfanException e) {
+                if (StoreFutures.hasElapsed(startNanos, RETRY_TIMEOUT)) {
+                    throw new TrimfanException(
+                            Code.UNAVAILABLE, e, "the replacement is unfinished, so repeat it: %s", e.getMessage());
+                }
+                Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+            }
+        }
     }
 
     private boolean isResponsive(int nodeId) {
@@ -150,10 +198,10 @@ public final class Membership {
                                 && follower.getLastRpcResponseTime().elapsedTimeMs() < MAX_SILENCE.toMillis());
     }
 
-    private boolean isCaughtUp(int nodeId) {
+    private boolean isCaughtUp(int nodeId, Duration maxSilence) {
         return sender.getFollowers().stream()
                 .anyMatch(follower -> ShardPeers.toNodeId(follower.getId()) == nodeId
-                        && follower.getLastRpcResponseTime().elapsedTimeMs() < MAX_SILENCE.toMillis()
+                        && follower.getLastRpcResponseTime().elapsedTimeMs() < maxSilence.toMillis()
                         && follower.getMatchIndex() + MAX_VOTER_LAG
                                 >= division.getRaftLog().getLastCommittedIndex());
     }

@@ -3,9 +3,13 @@ package io.trimfan.storeserver.raft;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
@@ -22,6 +26,7 @@ public final class RaftReceiver {
     private final RaftServer server;
     private final VoteGuard guard;
     private final Semaphore writePermit = new Semaphore(1);
+    private final Lock voteLock = new ReentrantLock();
 
     private final Consumer<Throwable> failureListener;
 
@@ -39,7 +44,52 @@ public final class RaftReceiver {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
         RaftSender.checkVote(guard, request);
         // Ratis discards the vote of a node that reports an empty log. The guard has made that vote safe.
-        return server.requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
+        return requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
+    }
+
+    /**
+     * A candidate asks only the voters in its own log, which may have a promotion that this node's lacks. Ratis's listeners reject
+     * every candidate, so one is a follower for the request.
+     */
+    private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        boolean isListener = false;
+        voteLock.lock();
+        try {
+            synchronized (division) {
+                isListener = division.getInfo().isListener();
+                if (isListener) {
+                    RatisInternals.setRole(division, RaftPeerRole.FOLLOWER);
+                }
+            }
+            return server.requestVote(request);
+        } finally {
+            if (isListener) {
+                restoreListenerRole();
+            }
+            voteLock.unlock();
+        }
+    }
+
+    private void restoreListenerRole() {
+        synchronized (division) {
+            if (division.getInfo().isFollower()
+                    && division.getRaftConf().getCurrentPeers().stream()
+                            .noneMatch(voter -> voter.getId().equals(division.getId()))) {
+                RatisInternals.setRole(division, RaftPeerRole.LISTENER);
+            }
+        }
+    }
+
+    /** Whether this node is a follower, and not just for a vote request. Never blocks. */
+    boolean isFollower() {
+        if (!voteLock.tryLock()) {
+            return false;
+        }
+        try {
+            return division.getInfo().isFollower();
+        } finally {
+            voteLock.unlock();
+        }
     }
 
     public byte[] handleAppend(byte[] body) throws IOException {

@@ -228,7 +228,7 @@ public final class RaftReplica implements AutoCloseable {
             throw new IOException("Ratis has stopped", failure.get());
         }
         checkState(division.getInfo().isAlive(), "Ratis has stopped");
-        if (division.getInfo().isFollower()
+        if (receiver.isFollower()
                 && proofs.findProof() != null
                 && membership.listMembers().contains(self.withVoter(false))) {
             // Ratis takes the role of a listener only at its start.
@@ -236,6 +236,7 @@ public final class RaftReplica implements AutoCloseable {
         }
         sender.sendHeartbeats();
         sender.checkJoiningMembers();
+        sender.removeFormerMembers();
         handover.checkFitness(proofs.getAppliedIndex(), monitor.listOtherVoterStates());
         membership.removeUnresponsiveListeners();
         snapshots.takeSnapshotIfDue();

@@ -38,6 +38,8 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends Ratis's requests over the peer port. Ratis's own transports have no hook on the sending side, which the token,
@@ -56,6 +58,7 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
     private final ReplicaVerifier verifier;
     private final Map<Integer, LogAppender> appendersByNodeId = new ConcurrentHashMap<>();
     private final FollowerCommits followerCommits = new FollowerCommits();
+    private volatile @Nullable RaftServer raftServer;
     private volatile long lastChunkNanos = System.nanoTime() - LAST_CHUNK_TIMEOUT.toNanos();
 
     RaftSender(ShardPeers peers, VoteGuard guard, ReplicaVerifier verifier) {
@@ -78,6 +81,9 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkVote(guard, request);
+        RatisInternals.removePromotedListeners(requireNonNull(raftServer)
+                .getDivision(ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()))
+                .getRaftConf());
         return RequestVoteReplyProto.parseFrom(
                 sendRequest(request.getServerRequest(), PeerMethod.REQUEST_VOTE, request.toByteArray(), TIMEOUT));
     }
@@ -209,15 +215,34 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
     void checkJoiningMembers() {
         for (LogAppender appender : appendersByNodeId.values()) {
             if (appender.isRunning() && appender.getLeaderState().isFollowerBootstrapping(appender.getFollower())) {
-                if (appender.getServer()
-                                .getRaftConf()
-                                .getPeer(appender.getFollowerId(), RaftPeerRole.FOLLOWER, RaftPeerRole.LISTENER)
-                        != null) {
+                if (isMember(appender)) {
                     RatisInternals.markCaughtUp(appender.getFollower());
                 }
                 appender.getLeaderState().onFollowerSuccessAppendEntries(appender.getFollower());
             }
         }
+    }
+
+    /**
+     * Stops sending to former members, which could not join again otherwise. A leader that is elected in a joint configuration
+     * leaves it without doing so.
+     */
+    void removeFormerMembers() {
+        for (LogAppender appender : appendersByNodeId.values()) {
+            if (appender.isRunning()
+                    && !appender.getLeaderState().isFollowerBootstrapping(appender.getFollower())
+                    && !isMember(appender)) {
+                // Ratis starts no new appender for a node that is not a member.
+                appender.getLeaderState().restart(appender);
+            }
+        }
+    }
+
+    private static boolean isMember(LogAppender appender) {
+        return appender.getServer()
+                        .getRaftConf()
+                        .getPeer(appender.getFollowerId(), RaftPeerRole.FOLLOWER, RaftPeerRole.LISTENER)
+                != null;
     }
 
     Duration getTimeSinceSnapshotChunk() {
@@ -250,6 +275,7 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        raftServer = server;
         return this;
     }
 

@@ -1,8 +1,13 @@
 package io.trimfan.storeserver.raft;
 
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.Collections;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
@@ -35,11 +40,40 @@ final class RatisInternals {
         invokeMethod(log, "checkAndEvictCache");
     }
 
-    private static void invokeMethod(Object target, String name) {
+    /**
+     * Drops the old listeners from a joint configuration that promotes one of them. A new leader would otherwise create two
+     * appenders for that member, and fail. The log's copy stays as it is.
+     */
+    static void removePromotedListeners(RaftConfiguration configuration) {
+        if (Collections.disjoint(
+                configuration.getCurrentPeers(), configuration.getPreviousPeers(RaftPeerRole.LISTENER))) {
+            return;
+        }
         try {
-            Method method = target.getClass().getDeclaredMethod(name);
+            Field field = configuration.getClass().getDeclaredField("oldConf");
+            Constructor<?> constructor = field.getType().getDeclaredConstructor(Iterable.class);
+            field.setAccessible(true);
+            constructor.setAccessible(true);
+            field.set(configuration, constructor.newInstance(configuration.getPreviousPeers()));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot set the field oldConf of " + configuration.getClass(), e);
+        }
+    }
+
+    /** Switches between follower and listener, which differ in nothing else. The caller holds the lock of {@code division}. */
+    static void setRole(RaftServer.Division division, RaftPeerRole role) {
+        invokeMethod(division, "setRole", new Class<?>[] {RaftPeerRole.class, Object.class}, role, "a vote request");
+    }
+
+    private static void invokeMethod(Object target, String name) {
+        invokeMethod(target, name, new Class<?>[0]);
+    }
+
+    private static void invokeMethod(Object target, String name, Class<?>[] parameterTypes, Object... arguments) {
+        try {
+            Method method = target.getClass().getDeclaredMethod(name, parameterTypes);
             method.setAccessible(true);
-            method.invoke(target);
+            method.invoke(target, arguments);
         } catch (InvocationTargetException e) {
             throw new IllegalStateException(name + " failed: " + e.getCause(), e);
         } catch (ReflectiveOperationException e) {

@@ -1,0 +1,108 @@
+package io.trimfan.storeserver;
+
+import static io.trimfan.storeserver.TestRows.readRevisions;
+import static io.trimfan.storeserver.TestRows.writeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.member.NodeStatus.RaftRole;
+import io.trimfan.store.member.StoreMember;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Elections around the joint configuration in which listener 4 replaces a voter. */
+final class VoterReplacementTest {
+    @AutoClose
+    private TestStore store;
+
+    @BeforeEach
+    void startNodes(@TempDir Path directory) throws IOException {
+        store = new TestStore(directory, 3);
+        store.startAll();
+        store.startNodes(4);
+        store.awaitStatus(4, status -> status.writable() && status.role() == RaftRole.LISTENER);
+        writeRows(store.getReplica(4), 1, 1);
+    }
+
+    @Test
+    void shardElectsALeaderInTheJointConfiguration() throws IOException {
+        int oldId = store.awaitLeader();
+        int[] otherIds = IntStream.of(1, 2, 3).filter(id -> id != oldId).toArray();
+        store.stopNodes(otherIds[0]);
+        // The joint configuration cannot be committed while one voter and the listener take no entries.
+        startReplacementWithoutListener(oldId, otherIds[1]);
+
+        store.stopNodes(oldId);
+        store.startNodes(oldId, otherIds[0]);
+        store.openPeerPort(4);
+
+        store.awaitWritable(otherIds);
+        assertThat(readRevisions(store.getReplica(otherIds[0]), 1)).containsExactly(1L);
+        store.awaitStatus(4, NodeStatus::voting);
+        store.awaitStatus(oldId, status -> status.writable() && status.role() == RaftRole.LISTENER);
+    }
+
+    @Test
+    void newVoterThatLacksItsPromotionVotes() {
+        int oldId = store.awaitLeader();
+        int[] otherIds = IntStream.of(1, 2, 3).filter(id -> id != oldId).toArray();
+        startReplacementWithoutListener(oldId, otherIds[1]);
+        store.awaitStatus(oldId, status -> status.writable() && status.role() == RaftRole.LISTENER);
+        store.stopNodes(otherIds[0]);
+        store.awaitStatus(otherIds[1], status -> status.role() != RaftRole.LEADER && !status.writable());
+
+        store.openPeerPort(4);
+
+        store.awaitStatus(4, status -> status.writable() && status.voting());
+        assertThat(readRevisions(store.getReplica(4), 1)).containsExactly(1L);
+    }
+
+    /** Leaves the listener's peer port closed, and returns once {@code witnessId} lists it as a voter. */
+    private void startReplacementWithoutListener(int oldId, int witnessId) {
+        await().atMost(TestStore.TIMEOUT).until(() -> tryStartReplacement(oldId, witnessId));
+    }
+
+    private static boolean hasNewVoter(NodeStatus status) {
+        return status.selectVoters().stream().anyMatch(voter -> voter.id() == 4);
+    }
+
+    private boolean tryStartReplacement(int oldId, int witnessId) {
+        store.closePeerPort(4);
+        CompletableFuture<?> replacement = CompletableFuture.runAsync(
+                () -> store.createAdmin().replaceVoter(oldId, 4), Thread::startVirtualThread);
+        store.awaitStatus(witnessId, status -> hasNewVoter(status) || replacement.isDone());
+        boolean hasStarted = hasNewVoter(store.getStatus(witnessId));
+        if (!hasStarted) {
+            store.openPeerPort(4);
+            long index = store.getStatus(witnessId).appliedIndex();
+            store.awaitStatus(4, status -> status.appliedIndex() > index);
+        }
+        return hasStarted;
+    }
+
+    /** The two other voters are a majority of both configurations, so only that leader may fail without stopping the shard. */
+    @Test
+    void runningVoterLeadsItsOwnReplacement() {
+        int leaderId = store.awaitLeader();
+        int oldId = leaderId % 3 + 1;
+        long term = store.getStatus(leaderId).term();
+
+        await().atMost(TestStore.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> store.createAdmin().replaceVoter(oldId, 4));
+
+        store.awaitStatus(oldId, status -> status.writable() && status.role() == RaftRole.LISTENER);
+        writeRows(store.getReplica(4), 1, 2);
+        assertThat(store.getStatus(4).term()).isGreaterThan(term);
+        assertThat(store.getStatus(4).selectVoters())
+                .extracting(StoreMember::id)
+                .doesNotContain(oldId);
+    }
+}
