@@ -10,4 +10,10 @@ to both shards would hold the healthy one's permit until the stalled one answers
 
 **Tests.** `StalledShardWriteTest`, and `ReplicatedStoreTest.callThatWaitsForOneShardIsNotPendingAtAnother`.
 
-**Cost.** A root can have 256 writes in progress per shard. Their bodies still share 64 MiB, so waiting calls that average over 256 KiB can exhaust that.
+**Cost.** A root can have 256 writes in progress per shard.
+
+## The bodies
+
+The calls' bodies still shared 64 MiB. Seven calls of 8 MiB that waited for one shard made an eighth to another get 429, as
+`StalledShardWriteTest.largeCallsThatWaitForOneShardLeaveMemoryForAnother` showed. Now 64 MiB may wait for each shard, and a root of a store with several has 128 MiB in all.
+Halving the old budget instead would have refused bulk writers that worked before. Two stalled shards can still exhaust it.

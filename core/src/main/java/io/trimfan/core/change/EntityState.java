@@ -8,6 +8,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.EntityMetadata.GroupTimes;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.GroupReader;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
@@ -295,14 +296,14 @@ final class EntityState {
         revision = (revision ^ layout.getId()) & Long.MAX_VALUE;
         heldUpdates.recordGroupRemoval(groupName);
         if (!isVersion1 && !times.updateMillisByFeature.isEmpty()) {
-            Map<String, FeatureValue> values = removed.toValues();
+            GroupReader reader = GroupReader.of(layout, removed.bytes(), 0);
             Map<Long, List<FeatureAssignment>> assignmentsByTime = new TreeMap<>();
             times.updateMillisByFeature.forEach((featureName, updateMillis) -> {
-                FeatureValue value = values.get(featureName);
-                if (updateMillis > removalMillis && value != null) {
+                int index = layout.indexOf(featureName);
+                if (updateMillis > removalMillis && index >= 0) {
                     assignmentsByTime
                             .computeIfAbsent(updateMillis, _ -> new ArrayList<>())
-                            .add(new FeatureAssignment(layout, layout.indexOf(featureName), value));
+                            .add(new FeatureAssignment(layout, index, reader.getValue(index)));
                 }
             });
             assignmentsByTime.forEach(

@@ -15,6 +15,11 @@ public final class RootMemory {
         return new MemoryBudget(MAX_BODY_BYTES);
     }
 
+    /** The calls that wait for one shard may use {@link #MAX_BODY_BYTES}, which leaves as much for the other shards. */
+    public static MemoryBudget createWriteBodyBudget(int shardCount) {
+        return new MemoryBudget((long) MAX_BODY_BYTES * Math.min(shardCount, 2));
+    }
+
     /** The JVM limits off-heap buffers to the heap's size, and the frames for the leaves need most of that. */
     public static MemoryBudget createResponseBudget() {
         return new MemoryBudget(

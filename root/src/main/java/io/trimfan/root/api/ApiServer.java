@@ -91,7 +91,7 @@ public final class ApiServer implements AutoCloseable {
                 scoreHandler.getInlineFeatures());
         ClientPort port = new ClientPort(address, credentials.getTls(), (builder, eventLoops) -> {
             builder.childChannelPipelineCustomizer(pipeline -> congestionControl.applyTo(pipeline.channel()));
-            addMethodRoutes(builder, methods, authorizer, registry, traffic);
+            addMethodRoutes(builder, methods, authorizer, registry, traffic, store.getShardCount());
             operatorRoutes.addHttpRoutes(builder);
             operatorRoutes.addGrpcRoutes(builder, eventLoops);
         });
@@ -107,8 +107,10 @@ public final class ApiServer implements AutoCloseable {
             List<ApiMethod> methods,
             Authorizer authorizer,
             MeterRegistry registry,
-            TrafficWindow traffic) {
+            TrafficWindow traffic,
+            int shardCount) {
         Map<Role, MemoryBudget> byteBudgets = new EnumMap<>(Role.class);
+        byteBudgets.put(Role.WRITE, RootMemory.createWriteBodyBudget(shardCount));
         // Each role has its own threads, so that a batch write never delays a scoring request.
         Map<Role, Executor> decoderPools = new EnumMap<>(Role.class);
         for (ApiMethod method : methods) {

@@ -92,7 +92,12 @@ public final class ApiWarmUp {
                         // A WarmUpConnection does not reconnect.
                         /* maxConnectionAge= */ Duration.ofDays(1),
                         (builder, _) -> ApiServer.addMethodRoutes(
-                                builder, List.of(method), new Authorizer(credentials), registry, traffic));
+                                builder,
+                                List.of(method),
+                                new Authorizer(credentials),
+                                registry,
+                                traffic,
+                                /* shardCount= */ 1));
                 Closer closer = Closer.create()) {
             List<WarmUpConnection> connections = new ArrayList<>();
             while (connections.size() < CALLER_COUNT) {

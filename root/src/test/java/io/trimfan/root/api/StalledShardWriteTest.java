@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.Status;
 import io.trimfan.api.v1.DeleteEntitiesRequest;
 import io.trimfan.api.v1.EntityScope;
@@ -13,18 +15,22 @@ import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
+import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.api.call.ApiLimits;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Writes through a root to a store of two shards, of which shard 0 never answers. */
 class StalledShardWriteTest {
+    private static final int PADDING_BYTES = 8 << 20;
+
     private final AtomicInteger stalledCount = new AtomicInteger();
 
     @Test
@@ -40,6 +46,33 @@ class StalledShardWriteTest {
                     () -> stub.deleteEntities(createDeletion(0)), Status.Code.RESOURCE_EXHAUSTED, "concurrent writes");
             assertThat(stub.deleteEntities(createDeletion(1)).getDeletedCount()).isOne();
         }
+    }
+
+    @Test
+    void largeCallsThatWaitForOneShardLeaveMemoryForAnother() {
+        try (ApiFixture api = new ApiFixture(createStore(), Credentials.NONE, null, null)) {
+            for (int count = 1; count <= 2 * RootMemory.MAX_BODY_BYTES / PADDING_BYTES; count++) {
+                int previousCount = stalledCount.get();
+                Future<?> call = FeaturesGrpc.newFutureStub(api.channel).deleteEntities(createLargeDeletion(0));
+                await().atMost(ApiFixture.TIMEOUT).until(() -> call.isDone() || stalledCount.get() > previousCount);
+            }
+            var stub = FeaturesGrpc.newBlockingStub(api.channel).withDeadlineAfter(ApiFixture.TIMEOUT);
+
+            assertThat(stalledCount).hasValue(RootMemory.MAX_BODY_BYTES / PADDING_BYTES - 1);
+            assertThat(stub.deleteEntities(createLargeDeletion(1)).getDeletedCount())
+                    .isOne();
+        }
+    }
+
+    /** A decoder skips the unknown field. */
+    private static DeleteEntitiesRequest createLargeDeletion(int shard) {
+        UnknownFieldSet.Field padding = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(ByteString.copyFrom(new byte[PADDING_BYTES]))
+                .build();
+        return createDeletion(shard).toBuilder()
+                .setUnknownFields(
+                        UnknownFieldSet.newBuilder().addField(1000, padding).build())
+                .build();
     }
 
     private static DeleteEntitiesRequest createDeletion(int shard) {

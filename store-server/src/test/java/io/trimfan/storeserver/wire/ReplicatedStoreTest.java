@@ -8,19 +8,27 @@ import static org.awaitility.Awaitility.await;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.store.EntityEvent;
+import io.trimfan.store.EntityUpdate;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.FeatureStoreContract;
+import io.trimfan.store.LargeGroups;
 import io.trimfan.store.RecordingListener;
 import io.trimfan.store.RowRead;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.StoreScan;
 import io.trimfan.storeserver.TestStore;
+import io.trimfan.storeserver.state.ShardReplica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -90,6 +98,36 @@ class ReplicatedStoreTest extends FeatureStoreContract {
         await().atMost(TestStore.TIMEOUT)
                 .until(() -> store.getPendingWriteCount(1) == 0 || store.getPendingWriteCount(0) == 0);
         assertThat(store.getPendingWriteCount(1)).isOne();
+    }
+
+    @Test
+    void callOfManySmallUpdatesTakesSeveralLogEntries() {
+        GroupLayout layout = LargeGroups.createGroup("history", 0).layout();
+        Feature feature = layout.getFeatures().getFirst();
+        int nodeId = 1 + 3 * new EntityKey(CANDIDATE, 1).computeShard(2);
+        awaitResult(store.writeRows(CANDIDATE, createWrites(1, 1, LargeGroups.createGroup("history", 0))));
+        List<EntityUpdate> updates = LongStream.range(0, 10_000)
+                .mapToObj(value -> new EntityUpdate(
+                        1,
+                        Map.of(layout, Map.of(feature.name(), FeatureValue.ofLongs(feature, value))),
+                        EntityEvent.NO_EVENT_TIME))
+                .toList();
+
+        assertThat(awaitResult(store.submitRows(CANDIDATE, updates).outcomes())).hasSameSizeAs(updates);
+
+        assertThat(awaitResult(store.fetchRows(CANDIDATE, new long[] {1}))[0].toValues())
+                .containsEntry(feature.name(), FeatureValue.ofLongs(feature, updates.size() - 1));
+        await().atMost(TestStore.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+            int changeCount = 0;
+            for (long index = 0; changeCount <= updates.size(); ) {
+                // A page ends with the first entry that has changes.
+                ShardReplica.ChangePage page = nodes.getReplica(nodeId).readChanges(index, 1);
+                assertThat(page.lastIndex()).isGreaterThan(index);
+                assertThat(page.entities().decode().size()).isLessThan(updates.size() / 2);
+                changeCount += page.entities().decode().size();
+                index = page.lastIndex();
+            }
+        });
     }
 
     @Test

@@ -51,8 +51,9 @@ final class ReplicatedWriter implements ChangeWriter {
             ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
             Map<GroupLayout, Long> storedLayouts = new HashMap<>();
             writers.add(writer);
-            queues.add(new WriteQueue(changes -> commitSupportedChanges(
-                    writer, changes, supported -> commitChanges(shard, writer, storedLayouts, supported))));
+            ChangePacer pacer =
+                    new ChangePacer(slice -> commitChanges(shard, writer, storedLayouts, slice), System::nanoTime);
+            queues.add(new WriteQueue(changes -> commitSupportedChanges(writer, changes, pacer::commitChanges)));
         }
     }
 

@@ -4,14 +4,17 @@ import com.linecorp.armeria.common.HttpData;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.EntityKey;
-import io.trimfan.core.feature.Scope;
+import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.scoring.ScoringService;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The WriteFeatures, UpdateFeatures and DeleteEntities methods. They have their own permits, so they never take a scoring call's. */
 public final class FeatureWriteHandler {
@@ -23,20 +26,25 @@ public final class FeatureWriteHandler {
     private final ScoringService service;
     private final FeatureStore store;
     private final Semaphore permits;
+    private final List<ShardBodyLimit> bodyLimits;
 
     public FeatureWriteHandler(ScoringService service, FeatureStore store) {
         this.service = service;
         this.store = store;
         permits = new Semaphore(ApiLimits.MAX_CONCURRENT_WRITES * store.getShardCount());
+        bodyLimits = Stream.generate(ShardBodyLimit::new)
+                .limit(store.getShardCount())
+                .toList();
     }
 
     public Admission admitWrite(ApiCodec codec, WriteBatch.Mode mode) {
-        return admitCall(body -> applyBatch(codec.decodeWriteRequest(body, service.getCatalog(), mode))
+        return admitCall(body -> applyBatch(codec.decodeWriteRequest(body, service.getCatalog(), mode), body.length)
                 .thenApply(codec::encodeWriteResponse));
     }
 
     public Admission admitDelete(ApiCodec codec) {
-        return admitCall(body -> applyBatch(codec.decodeDeleteRequest(body)).thenApply(codec::encodeDeleteResponse));
+        return admitCall(body ->
+                applyBatch(codec.decodeDeleteRequest(body), body.length).thenApply(codec::encodeDeleteResponse));
     }
 
     private Admission admitCall(Function<byte[], CompletableFuture<HttpData>> bodyHandler) {
@@ -60,15 +68,20 @@ public final class FeatureWriteHandler {
                 .whenComplete((_, _) -> permits.release());
     }
 
-    private CompletableFuture<BatchResult> applyBatch(EventBatch batch) {
+    private CompletableFuture<BatchResult> applyBatch(EventBatch batch, int bodyBytes) {
         if (batch.hasDefaultTtl() && !service.isCatalogRecent()) {
             throw new TrimfanException(
                     Code.UNAVAILABLE,
                     "the catalog's default TTL may have changed, because neither this root nor its leaves reach the registry; set ttl_s, or retry on another root");
         }
         long[] ids = batch.events().stream().mapToLong(EntityEvent::id).toArray();
-        checkShardLimits(batch.scope(), ids);
+        int[] shards = Arrays.stream(ids)
+                .mapToInt(id -> new EntityKey(batch.scope(), id).computeShard(store.getShardCount()))
+                .distinct()
+                .toArray();
+        checkShardLimits(shards, bodyBytes);
         PendingWrite write = store.submitRows(batch.scope(), batch.events());
+        Arrays.stream(shards).forEach(shard -> bodyLimits.get(shard).recordCall(bodyBytes));
         // A failed batch keeps the cached rows, which an outage needs. The change feed reports any part that was
         // applied.
         return write.outcomes().thenApply(outcomes -> {
@@ -77,11 +90,18 @@ public final class FeatureWriteHandler {
         });
     }
 
-    /** Keeps the calls that wait for a stalled shard from taking the permits of the others. */
-    private void checkShardLimits(Scope scope, long[] ids) {
-        for (long id : ids) {
-            int shard = new EntityKey(scope, id).computeShard(store.getShardCount());
-            if (store.getPendingWriteCount(shard) >= ApiLimits.MAX_CONCURRENT_WRITES) {
+    /** Keeps the calls that wait for a stalled shard from taking the permits and the memory of the others. */
+    private void checkShardLimits(int[] shards, int bodyBytes) {
+        for (int shard : shards) {
+            int pendingCount = store.getPendingWriteCount(shard);
+            if (!bodyLimits.get(shard).hasSpace(bodyBytes, pendingCount)) {
+                throw new TrimfanException(
+                        Code.RESOURCE_EXHAUSTED,
+                        "the requests in progress for feature store shard %d have reached the limit of %d bytes; retry later",
+                        shard,
+                        RootMemory.MAX_BODY_BYTES);
+            }
+            if (pendingCount >= ApiLimits.MAX_CONCURRENT_WRITES) {
                 throw new TrimfanException(
                         Code.RESOURCE_EXHAUSTED, "feature store shard %d: %s", shard, OVERLOADED.message());
             }

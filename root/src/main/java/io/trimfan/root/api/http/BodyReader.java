@@ -10,7 +10,6 @@ import io.netty.channel.EventLoop;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.root.admission.MemoryBudget;
-import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.api.call.ApiLimits;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +29,7 @@ final class BodyReader implements Subscriber<HttpObject> {
     private final List<HttpData> chunks = new ArrayList<>();
     private final HttpRequest request;
     private final EventLoop eventLoop;
+    private final MemoryBudget byteBudget;
     private final MemoryBudget.Reservation reservation;
     private @Nullable Future<?> timeout;
     private int byteCount;
@@ -37,6 +37,7 @@ final class BodyReader implements Subscriber<HttpObject> {
     BodyReader(HttpRequest request, EventLoop eventLoop, MemoryBudget byteBudget) {
         this.request = request;
         this.eventLoop = eventLoop;
+        this.byteBudget = byteBudget;
         reservation =
                 byteBudget.openRevocableReservation(() -> eventLoop.execute(() -> failRead(createExhaustedError())));
     }
@@ -144,11 +145,11 @@ final class BodyReader implements Subscriber<HttpObject> {
         chunks.clear();
     }
 
-    private static TrimfanException createExhaustedError() {
+    private TrimfanException createExhaustedError() {
         return new TrimfanException(
                 Code.RESOURCE_EXHAUSTED,
                 "the requests in progress have reached the limit of %d bytes; retry later",
-                RootMemory.MAX_BODY_BYTES);
+                byteBudget.getCapacity());
     }
 
     private static TrimfanException createTooLargeError() {

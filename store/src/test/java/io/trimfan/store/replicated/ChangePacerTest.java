@@ -1,0 +1,69 @@
+package io.trimfan.store.replicated;
+
+import static io.trimfan.core.feature.Scope.CANDIDATE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.store.backend.RowChange;
+import io.trimfan.store.backend.StoreBackend.Commit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Commits 20,000 changes to a shard with a simulated clock. */
+class ChangePacerTest {
+    private static final Duration ROUND_TRIP = Duration.ofMillis(12);
+
+    private long nowNanos;
+
+    @Test
+    void costlyChangesHoldTheShardBriefly() {
+        assertThat(measureSlices(ChangePacerTest::createUpdate, ROUND_TRIP, Duration.ofNanos(400_000)))
+                .allMatch(duration -> duration.toMillis() < 250);
+        assertThat(measureSlices(_ -> EntityChange.ofDeletion(CANDIDATE, 1), ROUND_TRIP, Duration.ofMillis(2)))
+                .allMatch(duration -> duration.toMillis() < 600);
+    }
+
+    @Test
+    void cheapChangesTakeFewRoundTripsEvenIfThoseAreSlow() {
+        Duration changeTime = Duration.ofNanos(5000);
+        assertThat(measureSlices(ChangePacerTest::createUpdate, ROUND_TRIP, changeTime))
+                .hasSizeLessThan(15);
+        assertThat(measureSlices(ChangePacerTest::createUpdate, Duration.ofMillis(500), changeTime))
+                .hasSizeLessThan(15);
+        assertThat(measureSlices(id -> EntityChange.ofWrite(CANDIDATE, id, new byte[0]), ROUND_TRIP, changeTime))
+                .hasSize(1);
+    }
+
+    private static EntityChange createUpdate(long id) {
+        return EntityChange.ofUpdate(CANDIDATE, id, 1, List.of(), EntityChange.NO_EVENT_TIME);
+    }
+
+    private List<Duration> measureSlices(LongFunction<EntityChange> factory, Duration roundTrip, Duration changeTime) {
+        List<RowChange> changes = LongStream.range(0, 20_000)
+                .mapToObj(id -> new RowChange(factory.apply(id), List.of()))
+                .toList();
+        List<RowChange> committed = new ArrayList<>();
+        List<Duration> durations = new ArrayList<>();
+        ChangePacer pacer = new ChangePacer(
+                slice -> {
+                    committed.addAll(slice);
+                    durations.add(roundTrip.plus(changeTime.multipliedBy(slice.size())));
+                    nowNanos += durations.getLast().toNanos();
+                    return new Commit(
+                            Collections.nCopies(slice.size(), ChangeOutcome.APPLIED_TO_EXISTING),
+                            completedFuture(true));
+                },
+                () -> nowNanos);
+
+        assertThat(pacer.commitChanges(changes).outcomes()).hasSameSizeAs(changes);
+        assertThat(committed).isEqualTo(changes);
+        return durations;
+    }
+}
