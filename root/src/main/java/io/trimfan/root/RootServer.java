@@ -26,6 +26,7 @@ import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.root.warmup.RootWarmUp;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.NettyConnector;
@@ -69,6 +70,7 @@ public final class RootServer implements AutoCloseable {
     private final @Nullable TraceExporter traces;
     private final @Nullable FeatureLog featureLog;
     private volatile @Nullable ApiServer apiServer;
+    private volatile @Nullable CommitWitness witness;
 
     public RootServer(RootOptions options) {
         node = options.node();
@@ -82,8 +84,8 @@ public final class RootServer implements AutoCloseable {
         featureLog = logOptions == null ? null : new FeatureLog(logOptions, node.id(), meterRegistry);
         TlsFiles tls = node.credentials().getTls();
         SslContext sslContext = tls == null ? null : tls.createClientContext();
-        store = FeatureStore.open(options.featureStore(), node.credentials());
         registry = RegistryClient.connect(node.registry(), node.credentials());
+        store = FeatureStore.open(options.featureStore(), node.credentials());
         workers = new EventLoops("worker", node.threadCount());
         senders = new SenderPool(node.threadCount());
         List<WorkerRuntime> runtimes = workers.getSchedulers().stream()
@@ -123,6 +125,7 @@ public final class RootServer implements AutoCloseable {
      */
     public void start() throws InterruptedException {
         registry.watchCluster(engine::updateClusterState);
+        startWitness();
         long feedDeadlineNanos =
                 System.nanoTime() + (store.subscribe(engine.getRowCache()) ? FEED_TIMEOUT.toNanos() : 0);
         CachePreloader preloader = new CachePreloader(engine.getRowCache());
@@ -161,6 +164,19 @@ public final class RootServer implements AutoCloseable {
         HostAndPort address = node.resolveAdvertisedAddress(server.getPort());
         registry.registerRoot(new RootRecord(node.id(), address.toString()));
         logger.info("Root {} is serving on {}", node.id(), address);
+    }
+
+    /** Precedes every read of rows, which a server that has lost writes would put in the cache. */
+    private void startWitness() throws InterruptedException {
+        CommitTracker tracker = store.findCommitTracker();
+        while (tracker != null && witness == null) {
+            try {
+                witness = CommitWitness.start(registry.getSession(), tracker);
+            } catch (TrimfanException e) {
+                logger.info("Waiting for the registry: {}", e.getMessage());
+                Thread.sleep(Duration.ofSeconds(1));
+            }
+        }
     }
 
     private void waitForFeed(long deadlineNanos) {
@@ -209,6 +225,10 @@ public final class RootServer implements AutoCloseable {
         ApiServer server = apiServer;
         if (server != null) {
             server.close();
+        }
+        CommitWitness startedWitness = witness;
+        if (startedWitness != null) {
+            startedWitness.close();
         }
         registry.close();
         workers.close();

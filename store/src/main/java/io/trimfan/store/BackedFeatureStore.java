@@ -16,6 +16,7 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.backend.ChangeWriter;
+import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
@@ -246,6 +247,11 @@ final class BackedFeatureStore implements FeatureStore {
     @Override
     public List<ShardState> getShardStates() {
         return backend.getShardStates();
+    }
+
+    @Override
+    public @Nullable CommitTracker findCommitTracker() {
+        return backend.findCommitTracker();
     }
 
     private static void checkScope(Scope scope) {

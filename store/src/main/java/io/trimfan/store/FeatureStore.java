@@ -8,6 +8,7 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import io.trimfan.node.Credentials;
+import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
@@ -129,6 +130,10 @@ public interface FeatureStore extends AutoCloseable {
 
     /** Returns the latest state of a Valkey or Redis store, and nothing for any other. */
     List<ShardState> getShardStates();
+
+    /** Returns null unless the store is a durable Valkey or Redis server, which cannot itself tell that it has lost writes. */
+    @Nullable
+    CommitTracker findCommitTracker();
 
     /** Releases threads and connections. Unacknowledged writes fail. */
     @Override

@@ -1,5 +1,6 @@
 package io.trimfan.cli.features;
 
+import com.google.common.io.Closer;
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
@@ -125,7 +126,11 @@ final class LoadCommand implements Callable<Integer> {
         Catalog catalog = catalogFile == null ? target.fetchCatalog() : Catalog.parse(Files.readAllBytes(catalogFile));
         LoadSummary summary;
         try (FeatureStore store = dryRun ? null : target.openStore();
+                Closer closer = Closer.create();
                 ProgressBar progressBar = new ProgressBar(command.commandLine())) {
+            if (store != null && catalogFile == null) {
+                target.startWitness(store, closer);
+            }
             summary = FeatureLoader.loadFiles(
                     files.getPaths(), catalog, options, store, this::selectRowsPerSecond, progressBar);
         }

@@ -1,5 +1,6 @@
 package io.trimfan.cli.features;
 
+import com.google.common.io.Closer;
 import io.trimfan.cli.option.StoreSelection;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.Canary;
@@ -9,7 +10,9 @@ import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;
 import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.admin.RolloutAdmin;
+import io.trimfan.root.CommitWitness;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.StoreUri;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,7 +43,7 @@ final class StoreOptions {
     /** Returns a deployed model whose stable or canary version reads any of {@code groupNames} from the selected store. */
     @Nullable
     String findReadingModel(List<String> groupNames) {
-        if (!store.getUri().equals(store.getCluster().readClusterFile().featureStore())) {
+        if (!isClusterStore()) {
             return null;
         }
         try (RegistryClient client = store.getCluster().connectRegistry()) {
@@ -55,6 +58,20 @@ final class StoreOptions {
                 }
             }
             return null;
+        }
+    }
+
+    private boolean isClusterStore() {
+        return store.getUri().equals(store.getCluster().readClusterFile().featureStore());
+    }
+
+    /** Starts a {@link CommitWitness}, which {@code closer} stops, if {@code openStore} is the cluster's and needs one. */
+    void startWitness(FeatureStore openStore, Closer closer) {
+        CommitTracker tracker = openStore.findCommitTracker();
+        if (tracker != null && isClusterStore()) {
+            RegistryClient client = store.getCluster().connectRegistry();
+            var _ = closer.register(client::close);
+            var _ = closer.register(CommitWitness.start(client.getSession(), tracker)::close);
         }
     }
 

@@ -84,6 +84,11 @@ public interface StoreBackend extends AutoCloseable {
     /** Returns nothing for a store without servers. Never blocks. */
     List<ShardState> getShardStates();
 
+    /** See {@link io.trimfan.store.FeatureStore#findCommitTracker}. */
+    default @Nullable CommitTracker findCommitTracker() {
+        return null;
+    }
+
     @Override
     void close();
 }

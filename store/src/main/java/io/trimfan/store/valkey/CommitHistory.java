@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.lettuce.core.ScoredValue;
 import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.ZAddArgs;
+import io.trimfan.store.backend.CommitTracker.Position;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,14 @@ final class CommitHistory {
     synchronized long getRequiredEpoch() {
         var latest = commitCountsByEpoch.lastEntry();
         return latest != null && latest.getValue() > 0 ? latest.getKey() : 0;
+    }
+
+    synchronized Position getLatestPosition() {
+        return commitCountsByEpoch.descendingMap().entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(entry -> new Position(entry.getKey(), entry.getValue()))
+                .findFirst()
+                .orElse(Position.NONE);
     }
 
     private synchronized Map<Long, Long> copyCommitCounts() {

@@ -8,6 +8,7 @@ import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.backend.ChangeWriter;
+import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.ExpirySweeper;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.LayoutCache;
@@ -201,6 +202,11 @@ public final class ValkeyBackend implements StoreBackend {
     @Override
     public List<ShardState> getShardStates() {
         return List.of(node.getState());
+    }
+
+    @Override
+    public @Nullable CommitTracker findCommitTracker() {
+        return node.isRebuildable() ? null : new ValkeyCommitTracker(node, aofSyncer);
     }
 
     @Override

@@ -3,7 +3,7 @@ package io.trimfan.store.valkey;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** A durable standalone server, for tests of other modules that need only its URI. */
+/** A durable standalone server, for tests of other modules. */
 public final class ExternalValkey implements AutoCloseable {
     private final ValkeyServer server;
 
@@ -13,6 +13,19 @@ public final class ExternalValkey implements AutoCloseable {
 
     public String getUri() {
         return server.getUri();
+    }
+
+    /** Returns a copy of the server's disk. */
+    public Path copyData() throws IOException {
+        return server.copyData();
+    }
+
+    public void restartWithData(Path backup) throws IOException {
+        server.restartWithData(backup);
+    }
+
+    public void flushAll() throws IOException {
+        server.runOkCommand("FLUSHALL");
     }
 
     @Override

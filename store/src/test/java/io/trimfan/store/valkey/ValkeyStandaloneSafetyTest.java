@@ -384,7 +384,8 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     }
 
     @Test
-    @ExpectedToFail("Record 18: only the memory of running processes tells an old disk from a current one")
+    @ExpectedToFail(
+            "Record 18: nothing tells an old disk from a current one if the registry has not heard of the lost writes")
     void lossIsNoticedByAProcessThatStartsAfterIt() throws IOException {
         writeRow(1);
         Path backup = primary.copyData();

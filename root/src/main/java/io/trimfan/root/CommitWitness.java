@@ -1,0 +1,81 @@
+package io.trimfan.root;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.registry.storage.CommitReports;
+import io.trimfan.registry.storage.RegistrySession;
+import io.trimfan.store.backend.CommitTracker;
+import io.trimfan.store.backend.CommitTracker.Position;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the latest commit of a Valkey or Redis store in the registry, so that a loss is noticed even if no process outlives it.
+ * No write waits for a report. See journal/record-18-loss-without-a-running-root.md.
+ */
+public final class CommitWitness implements AutoCloseable {
+    private static final Logger logger = LoggerFactory.getLogger(CommitWitness.class);
+    private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
+    private final RegistrySession session;
+    private final CommitTracker tracker;
+    private final CountDownLatch closeLatch = new CountDownLatch(1);
+    private final Thread thread;
+    private volatile Position reportedPosition = Position.NONE;
+    private boolean isFailing;
+
+    private CommitWitness(RegistrySession session, CommitTracker tracker) {
+        this.session = session;
+        this.tracker = tracker;
+        // A restored registry has no report.
+        session.addConnectionListener(_ -> reportedPosition = Position.NONE);
+        thread = Thread.ofPlatform().name("commit-witness").daemon().start(this::runReports);
+    }
+
+    /** Blocks until the store has been compared with the registry's report. Throws if the registry cannot be read. */
+    public static CommitWitness start(RegistrySession session, CommitTracker tracker) {
+        session.runOperation(znodes -> CommitReports.findReport(znodes, tracker.getStoreName()))
+                .ifPresent(report -> tracker.requirePosition(new Position(report.epoch(), report.commitCount())));
+        return new CommitWitness(session, tracker);
+    }
+
+    private void runReports() {
+        for (boolean isClosed = false; !isClosed; ) {
+            isClosed = Uninterruptibles.awaitUninterruptibly(closeLatch, REPORT_INTERVAL);
+            try {
+                reportPosition();
+                isFailing = false;
+            } catch (TrimfanException e) {
+                if (!isFailing) {
+                    logger.warn("Cannot record the feature store's latest commit in the registry: {}", e.getMessage());
+                }
+                isFailing = true;
+            } catch (CancellationException _) {
+                return;
+            }
+        }
+    }
+
+    private void reportPosition() {
+        Position position = tracker.getLatestPosition();
+        if (position.compareTo(reportedPosition) > 0 && session.isConnected()) {
+            // A power loss must not take the server back before the report.
+            tracker.awaitDurability();
+            CommitReports.Report report = new CommitReports.Report(position.epoch(), position.commitCount());
+            session.runOperation(znodes -> CommitReports.advanceReport(znodes, tracker.getStoreName(), report));
+            reportedPosition = position;
+        }
+    }
+
+    /** Makes a last report, unless the registry is slow. */
+    @Override
+    public void close() {
+        closeLatch.countDown();
+        Uninterruptibles.joinUninterruptibly(thread, STOP_TIMEOUT);
+        thread.interrupt();
+    }
+}

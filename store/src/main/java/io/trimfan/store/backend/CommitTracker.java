@@ -1,0 +1,31 @@
+package io.trimfan.store.backend;
+
+import java.util.Comparator;
+
+/** The commits that this process knows a Valkey or Redis server to have made. Thread-safe. */
+public interface CommitTracker {
+    /** An epoch is one term of one primary. A server that has a position has every lower one too. */
+    record Position(long epoch, long commitCount) implements Comparable<Position> {
+        public static final Position NONE = new Position(0, 0);
+
+        private static final Comparator<Position> ORDER =
+                Comparator.comparingLong(Position::epoch).thenComparingLong(Position::commitCount);
+
+        @Override
+        public int compareTo(Position other) {
+            return ORDER.compare(this, other);
+        }
+    }
+
+    /** Returns the URI's {@code HOST:PORT/DATABASE}. */
+    String getStoreName();
+
+    /** Returns the latest commit that this process has seen on every replica. Never blocks. */
+    Position getLatestPosition();
+
+    /** Blocks until the server's disk has every position that {@link #getLatestPosition} has returned. */
+    void awaitDurability();
+
+    /** Makes the server regressed if it lacks {@code position}. Blocks until no earlier proof of the server is in use. */
+    void requirePosition(Position position);
+}

@@ -1,0 +1,35 @@
+package io.trimfan.store.valkey;
+
+import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static io.trimfan.store.backend.StoreFutures.awaitSuccess;
+
+import io.trimfan.store.backend.CommitTracker;
+import org.jspecify.annotations.Nullable;
+
+/** Exposes the {@link CommitHistory} of a node. */
+record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer) implements CommitTracker {
+    @Override
+    public String getStoreName() {
+        return node.getAddress() + "/" + node.getUri().database();
+    }
+
+    @Override
+    public Position getLatestPosition() {
+        return node.getHistory().getLatestPosition();
+    }
+
+    /** Without {@code aof_directory}, the server syncs a commit before any reply shows it. */
+    @Override
+    public void awaitDurability() {
+        if (aofSyncer != null) {
+            var _ = awaitResult(aofSyncer.requestSync());
+        }
+    }
+
+    @Override
+    public void requirePosition(Position position) {
+        node.getHistory().rememberCommits(position.epoch(), position.commitCount());
+        // Without an answer, the last proof expires.
+        awaitSuccess(node.getMonitor().requestPoll(), ReadLimiter.TIMEOUT);
+    }
+}

@@ -1,0 +1,86 @@
+package io.trimfan.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.trimfan.launcher.StoreSpec;
+import io.trimfan.node.Role;
+import io.trimfan.store.valkey.ExternalValkey;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A Valkey server loses writes while no root runs. A post's score is its {@code likes}. */
+class ValkeyLossTest {
+    @AutoClose
+    private ExternalValkey valkey;
+
+    @AutoClose
+    private TestCluster cluster;
+
+    @Test
+    void lossIsNoticedByARootThatStartsAfterItAndARestoreIsNoLoss(@TempDir Path directory) throws IOException {
+        valkey = new ExternalValkey(directory);
+        cluster = TestCluster.start(
+                1, spec -> spec.replicaCount(1).featureStore(new StoreSpec.External(valkey.getUri())));
+        cluster.runCommand("catalog", "apply", cluster.writeFile("catalog.json", """
+                {"features":[{"name":"likes","scope":"candidate","type":"int32"}]}"""));
+        cluster.runCommand("model", "publish", "click", "--version=1", cluster.writeFile("model.json", """
+                {"format":"linear","terms":[{"feature":"likes","weight":1}]}"""));
+        cluster.runCommand("model", "deploy", "click", "--version=1", "--partitions=p0");
+        assertThat(loadLikes(1).exitCode()).isZero();
+        Path oldData = valkey.copyData();
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> cluster.sendPost("r0", "/v1/features/write", Role.WRITE, """
+                                {"scope":"candidate","rows":[{"id":1,"likes":2}]}""")
+                                .statusCode()
+                        == 200);
+
+        cluster.getProcesses().stopNode("r0");
+        valkey.restartWithData(oldData);
+        startRoot();
+        assertThat(scoreCandidate().toString()).contains("FETCH_FAILED");
+        cluster.runCommand("admin", "accept-store-restore");
+        awaitScore(1);
+
+        cluster.getProcesses().stopNode("r0");
+        Path acceptedData = valkey.copyData();
+        assertThat(loadLikes(3).exitCode()).isZero();
+        Path backup = directory.resolve("features-backup");
+        cluster.runCommand("features", "backup", backup);
+        valkey.restartWithData(acceptedData);
+        assertThat(loadLikes(4).toString()).contains("lacks acknowledged writes");
+
+        valkey.flushAll();
+        cluster.runCommand("features", "restore", backup);
+        startRoot();
+        awaitScore(3);
+    }
+
+    private Cli.Result loadLikes(int likes) {
+        return cluster.tryCommand(
+                "features",
+                "load",
+                cluster.writeFile("likes.csv", "id,likes\n1,%d\n".formatted(likes)),
+                "--scope=candidate");
+    }
+
+    private void startRoot() {
+        cluster.getProcesses().launchNode("r0");
+        cluster.getProcesses().waitUntilReady("r0");
+    }
+
+    private JsonNode scoreCandidate() {
+        return cluster.scoreJson("{\"user_id\":1,\"candidate_ids\":[1],\"deadline_ms\":10000}");
+    }
+
+    private void awaitScore(int expected) {
+        await().atMost(TestCluster.TIMEOUT)
+                .untilAsserted(() -> assertThat(
+                                scoreCandidate().at("/results/0/scores/0").asInt())
+                        .isEqualTo(expected));
+    }
+}
