@@ -12,6 +12,9 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.SynchronizationContext;
 import io.trimfan.client.RetryPolicy.Reason;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +41,10 @@ final class HedgedCall<Q, R> {
     // A connection that has delivered nothing for this share of the deadline gets a health check.
     private static final int SILENCE_DIVISOR = 4;
 
+    // Estimates are kept as if every call had this deadline, so that slow calls with long deadlines do not distort
+    // them.
+    private static final Duration REFERENCE_DEADLINE = Duration.ofMillis(120);
+
     private final class Attempt {
         final RootConnection connection;
         final long startNanos = System.nanoTime();
@@ -59,6 +66,7 @@ final class HedgedCall<Q, R> {
     private final long startNanos = System.nanoTime();
     private final long deadlineNanos;
     private final Deadline timeout;
+    private final int requestBytes;
     private final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
     private final SynchronizationContext serializer = new SynchronizationContext((_, failure) ->
             result.completeExceptionally(Status.fromThrowable(failure).asRuntimeException()));
@@ -78,6 +86,7 @@ final class HedgedCall<Q, R> {
         this.policy = policy;
         this.scheduler = scheduler;
         timeout = Deadline.after(call.timeout().toNanos(), NANOSECONDS);
+        requestBytes = measureRequest(call);
         Deadline inherited = context.getDeadline();
         deadlineNanos = Math.clamp(
                 inherited == null ? Long.MAX_VALUE : inherited.timeRemaining(NANOSECONDS),
@@ -85,8 +94,17 @@ final class HedgedCall<Q, R> {
                 call.deadline().toNanos());
     }
 
+    /** A protobuf message reports its size without being serialized. */
+    private static <Q> int measureRequest(Call<Q, ?> call) {
+        try (InputStream stream = call.method().streamRequest(call.request())) {
+            return Math.max(1, stream.available());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     CompletableFuture<Reply<R>> start() {
-        policy.recordRequest();
+        policy.recordRequest(requestBytes);
         var _ = result.whenComplete((_, _) -> serializer.execute(this::cancelAttempts));
         serializer.execute(() -> {
             RootConnection connection = pool.selectConnection(List.of(), true, Long.MAX_VALUE);
@@ -126,8 +144,8 @@ final class HedgedCall<Q, R> {
             // If the root itself has stalled, none of its connections answers, so it gets no hedge to add to its load.
             attempt.connection.getRoot().getConnections().forEach(other -> other.ejectIfSilentSince(silenceStartNanos));
         }
-        if (policy.isUnusuallySlow(ageNanos)) {
-            tryAnotherAttempt(wasEjected && isEjected ? Reason.STALLED : Reason.SLOW);
+        if (policy.isUnusuallySlow(scaleToReference(ageNanos))) {
+            tryAnotherAttempt(wasEjected && attempt.connection.isProbeOverdue() ? Reason.STALLED : Reason.SLOW);
         }
         if (attempt == attempts.getLast() && hasTimeForAttempt()) {
             setTimer(deadlineNanos / CHECK_INTERVAL_DIVISOR, () -> checkAttempt(attempt, isEjected));
@@ -146,13 +164,13 @@ final class HedgedCall<Q, R> {
         // Unless the connection is at fault, the same root would give the same answer, and no sooner.
         boolean acceptsAnyRoot = reason == Reason.STALLED || reason == Reason.UNAVAILABLE;
         // When all roots are slow, hedges would end after the deadline, and only add load.
-        long timeoutNanos = reason.isHedge() ? deadlineNanos - getElapsedNanos() : Long.MAX_VALUE;
+        long timeoutNanos = reason.isHedge() ? scaleToReference(deadlineNanos - getElapsedNanos()) : Long.MAX_VALUE;
         RootConnection connection = pool.selectConnection(
                 Lists.transform(attempts, attempt -> attempt.connection), acceptsAnyRoot, timeoutNanos);
         if (connection == null) {
             return;
         }
-        if (policy.tryAcquireAttempt(reason)) {
+        if (policy.tryAcquireAttempt(reason, requestBytes)) {
             startAttempt(connection);
         } else if (!denied) {
             denied = true;
@@ -191,7 +209,8 @@ final class HedgedCall<Q, R> {
             default -> Reason.BAD_ANSWER;
         };
         if (reason == Reason.BAD_ANSWER) {
-            root.recordBadAnswer(System.nanoTime() - attempt.startNanos, deadlineNanos);
+            root.recordBadAnswer(
+                    scaleToReference(System.nanoTime() - attempt.startNanos), scaleToReference(deadlineNanos));
         }
         // The attempts that are older than the latest one have already been found slow.
         boolean wasLatest = attempt == attempts.getLast();
@@ -206,13 +225,15 @@ final class HedgedCall<Q, R> {
     private void acceptReply(Attempt winner, Reply<R> reply) {
         long now = System.nanoTime();
         Root root = winner.connection.getRoot();
-        root.recordLatency(now - winner.startNanos, deadlineNanos);
-        policy.recordLatency(now - winner.startNanos);
+        root.recordLatency(scaleToReference(now - winner.startNanos), scaleToReference(deadlineNanos));
+        policy.recordLatency(scaleToReference(now - winner.startNanos));
         degradedResponses.keySet().forEach(Root::addStrike);
         root.clearStrikes();
         for (Attempt loser : listOpenAttempts()) {
             if (loser.startNanos - winner.startNanos < 0) {
-                loser.connection.getRoot().recordLatency(now - loser.startNanos, deadlineNanos);
+                loser.connection
+                        .getRoot()
+                        .recordLatency(scaleToReference(now - loser.startNanos), scaleToReference(deadlineNanos));
             }
         }
         result.complete(reply);
@@ -253,6 +274,11 @@ final class HedgedCall<Q, R> {
 
     private List<Attempt> listOpenAttempts() {
         return attempts.stream().filter(attempt -> attempt.openCall != null).toList();
+    }
+
+    private long scaleToReference(long nanos) {
+        return Math.round(
+                (double) nanos * REFERENCE_DEADLINE.toNanos() / call.deadline().toNanos());
     }
 
     private long getElapsedNanos() {

@@ -1,5 +1,7 @@
 package io.trimfan.client;
 
+import java.util.function.LongSupplier;
+
 /**
  * Decides whether a request is unusually slow, and whether another attempt is affordable. An attempt sends the request
  * to all leaves again, so each cause has a budget, which no other cause can exhaust. Thread-safe.
@@ -26,9 +28,8 @@ final class RetryPolicy {
 
     private final LatencyEstimate latency = new LatencyEstimate();
 
-    // Guarded by this. The first two budgets apply in steady state, so they count towards the bound on a leaf's bytes.
-    private final AttemptBudget slowBudget =
-            new AttemptBudget(/* requestsPerAttempt= */ 25, /* initialAttemptCount= */ 64);
+    // Guarded by this. The first budget applies in steady state, so it counts towards the bound on a leaf's bytes.
+    private final HedgeBudget slowBudget;
     private final AttemptBudget badAnswerBudget =
             new AttemptBudget(/* requestsPerAttempt= */ 50, /* initialAttemptCount= */ 16);
     private final AttemptBudget failureBudget =
@@ -38,9 +39,13 @@ final class RetryPolicy {
     private long retryCount;
     private long deniedCount;
 
-    synchronized void recordRequest() {
+    RetryPolicy(LongSupplier clock) {
+        slowBudget = new HedgeBudget(clock);
+    }
+
+    synchronized void recordRequest(int byteCount) {
         requestCount++;
-        slowBudget.recordRequest();
+        slowBudget.recordRequest(byteCount);
         badAnswerBudget.recordRequest();
         failureBudget.recordRequest();
     }
@@ -57,11 +62,11 @@ final class RetryPolicy {
         return elapsedNanos > latency.getUpperBoundNanos(/* deviationFactor= */ 4);
     }
 
-    synchronized boolean tryAcquireAttempt(Reason reason) {
+    synchronized boolean tryAcquireAttempt(Reason reason, int byteCount) {
         boolean acquired = switch (reason) {
             case REFUSED -> true;
             case STALLED, UNAVAILABLE -> failureBudget.tryAcquireAttempt();
-            case SLOW -> slowBudget.tryAcquireAttempt();
+            case SLOW -> slowBudget.tryAcquireHedge(byteCount);
             case BAD_ANSWER -> badAnswerBudget.tryAcquireAttempt();
         };
         if (!acquired) {

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,8 @@ final class RootConnection {
     private final AtomicInteger openCallCount = new AtomicInteger();
     // While this is true, exactly one health check is in progress or scheduled.
     private final AtomicBoolean ejected = new AtomicBoolean(true);
+    private final AtomicLong minRoundTripNanos = new AtomicLong(Long.MAX_VALUE);
+    private volatile long ejectionNanos = System.nanoTime();
     private volatile boolean unreachable;
     private volatile long lastResponseNanos = System.nanoTime();
 
@@ -77,6 +80,13 @@ final class RootConnection {
         return !ejected.get();
     }
 
+    /** Returns whether this connection has been ejected for longer than a health check's round trip explains. */
+    boolean isProbeOverdue() {
+        long roundTripNanos = minRoundTripNanos.get();
+        return ejected.get()
+                && (roundTripNanos == Long.MAX_VALUE || System.nanoTime() - ejectionNanos > 2 * roundTripNanos);
+    }
+
     /** Returns whether the last health check failed, as opposed to being unanswered so far. */
     boolean isUnreachable() {
         return unreachable;
@@ -98,6 +108,7 @@ final class RootConnection {
         Metadata copy = new Metadata();
         copy.merge(headers);
         openCallCount.incrementAndGet();
+        long startNanos = System.nanoTime();
         attempt.start(
                 new ClientCall.Listener<>() {
                     private Metadata responseHeaders = new Metadata();
@@ -119,6 +130,7 @@ final class RootConnection {
                         boolean retryForbidden = "-1".equals(trailers.get(RETRY_PUSHBACK));
                         if (status.isOk() || status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
                             lastResponseNanos = System.nanoTime();
+                            recordRoundTrip(startNanos);
                             root.recordAdmission(status.isOk() || retryForbidden);
                         } else if (status.getCode() == Status.Code.UNAVAILABLE) {
                             ejectUntilProbed();
@@ -149,8 +161,13 @@ final class RootConnection {
         channel.shutdownNow();
     }
 
+    private void recordRoundTrip(long startNanos) {
+        minRoundTripNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::min);
+    }
+
     private void ejectUntilProbed() {
         if (ejected.compareAndSet(false, true)) {
+            ejectionNanos = System.nanoTime();
             sendProbe();
         }
     }
@@ -170,6 +187,8 @@ final class RootConnection {
         if (channel.isShutdown()) {
             return;
         }
+        long startNanos = System.nanoTime();
+        boolean isConnected = channel.getState(false) == ConnectivityState.READY;
         // The caller's context may be cancelled long before the probe ends.
         Context.ROOT.run(() -> Futures.addCallback(
                 HealthGrpc.newFutureStub(channel)
@@ -178,6 +197,10 @@ final class RootConnection {
                 new FutureCallback<>() {
                     @Override
                     public void onSuccess(HealthCheckResponse response) {
+                        // A probe that had to connect took more than a round trip.
+                        if (isConnected) {
+                            recordRoundTrip(startNanos);
+                        }
                         boolean isServing = response.getStatus() == HealthCheckResponse.ServingStatus.SERVING;
                         finishProbe(isServing ? Status.Code.OK : Status.Code.UNAVAILABLE);
                     }

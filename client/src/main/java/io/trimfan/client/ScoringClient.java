@@ -61,7 +61,7 @@ public final class ScoringClient implements AutoCloseable {
     private final boolean ownsScheduler;
     private final @Nullable String token;
     private final RootPool pool;
-    private final RetryPolicy policy = new RetryPolicy();
+    private final RetryPolicy policy = new RetryPolicy(System::nanoTime);
 
     private ScoringClient(Builder builder) {
         ownsScheduler = builder.scheduler == null;

@@ -1,5 +1,6 @@
 package io.trimfan.client;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
@@ -23,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Queue;
 import java.util.Set;
@@ -42,6 +44,7 @@ final class FakeRoot implements AutoCloseable {
 
     volatile boolean paused;
     volatile boolean stallsNextRequest;
+    volatile Duration responseDelay = Duration.ZERO;
     volatile boolean degraded;
     volatile int scoreCount;
     volatile int unrankedCount;
@@ -132,6 +135,7 @@ final class FakeRoot implements AutoCloseable {
             if (isSilent) {
                 ((ServerCallStreamObserver<?>) observer).setOnCancelHandler(cancelledCount::incrementAndGet);
             } else if (status.isOk()) {
+                Uninterruptibles.sleepUninterruptibly(responseDelay);
                 ScoreResponse.Builder response =
                         ScoreResponse.newBuilder().setRequestId(name).setComplete(!degraded);
                 response.addResultsBuilder().addAllScores(Collections.nCopies(scoreCount, 1f));

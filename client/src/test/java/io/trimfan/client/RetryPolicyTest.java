@@ -7,26 +7,29 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryPolicyTest {
     private static final long MILLISECOND = 1_000_000;
+    private static final int SMALL_BYTES = 800;
 
-    private final RetryPolicy policy = new RetryPolicy();
+    private long nowNanos;
+    private final RetryPolicy policy = new RetryPolicy(() -> nowNanos);
 
     @Test
     void eachCauseHasItsOwnBudget() {
         for (int count = 0; count < 500; count++) {
-            policy.recordRequest();
+            policy.recordRequest(SMALL_BYTES);
         }
         assertThat(acquireAll(RetryPolicy.Reason.REFUSED)).isEqualTo(1000);
-        assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(64 + 20);
+        assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(20);
         assertThat(acquireAll(RetryPolicy.Reason.BAD_ANSWER)).isEqualTo(16 + 10);
         assertThat(acquireAll(RetryPolicy.Reason.STALLED)).isEqualTo(256);
         assertThat(acquireAll(RetryPolicy.Reason.UNAVAILABLE)).isZero();
         assertThat(acquireAll(RetryPolicy.Reason.REFUSED)).isEqualTo(1000);
 
         for (int count = 0; count < 100; count++) {
-            policy.recordRequest();
+            policy.recordRequest(SMALL_BYTES);
         }
         assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(4);
         assertThat(acquireAll(RetryPolicy.Reason.BAD_ANSWER)).isEqualTo(2);
@@ -42,9 +45,29 @@ class RetryPolicyTest {
         assertThat(policy.isUnusuallySlow(elapsedMillis * MILLISECOND)).isEqualTo(expected);
     }
 
+    /** Every 20th request is slow. After a minute without hedges, all of those ask for one. */
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL_BYTES, 8 * SMALL_BYTES, 40 * SMALL_BYTES})
+    void hedgesOfAny30SecondsAddAtMostSixPercentOfTheBytes(int slowBytes) {
+        long requestBytes = 0;
+        long hedgedBytes = 0;
+        for (int index = -6000; index < 3000; index++) {
+            nowNanos += 10 * MILLISECOND;
+            int byteCount = index % 20 == 0 ? slowBytes : SMALL_BYTES;
+            policy.recordRequest(byteCount);
+            if (index >= 0) {
+                requestBytes += byteCount;
+                hedgedBytes +=
+                        index % 20 == 0 && policy.tryAcquireAttempt(RetryPolicy.Reason.SLOW, byteCount) ? byteCount : 0;
+            }
+        }
+
+        assertThat((double) hedgedBytes / requestBytes).isBetween(0.02, 0.06);
+    }
+
     private long acquireAll(RetryPolicy.Reason reason) {
         return IntStream.range(0, 1000)
-                .filter(_ -> policy.tryAcquireAttempt(reason))
+                .filter(_ -> policy.tryAcquireAttempt(reason, SMALL_BYTES))
                 .count();
     }
 }

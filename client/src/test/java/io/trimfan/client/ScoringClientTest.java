@@ -348,6 +348,25 @@ class ScoringClientTest {
         }
     }
 
+    @Test
+    void slowCallWithALongDeadlineDoesNotStopHedgesOfOtherCalls() {
+        connect(first, second);
+        Duration shortDeadline = Duration.ofSeconds(9);
+        first.responseDelay = shortDeadline;
+        second.responseDelay = shortDeadline;
+        FakeRoot healthy = client.score(REQUEST).join().getRequestId().equals("first") ? first : second;
+        FakeRoot paused = healthy.equals(first) ? second : first;
+        healthy.responseDelay = Duration.ZERO;
+        paused.paused = true;
+        ScoreRequest request = ScoreRequest.newBuilder()
+                .setDeadlineMs((int) shortDeadline.toMillis())
+                .build();
+
+        while (paused.requestCount.get() == 0) {
+            assertThat(client.score(request).join().getComplete()).isTrue();
+        }
+    }
+
     private static long countCalledRoots(List<FakeRoot> roots) {
         return roots.stream().filter(root -> root.requestCount.get() > 0).count();
     }
