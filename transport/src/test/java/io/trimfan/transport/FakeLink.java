@@ -37,7 +37,7 @@ public final class FakeLink implements Link {
     @Override
     public int send(Message message) {
         messages.add(message);
-        return 0;
+        return 1;
     }
 
     @Override

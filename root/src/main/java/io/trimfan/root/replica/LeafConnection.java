@@ -132,6 +132,7 @@ public final class LeafConnection implements LinkListener {
         detector.recordRequest(request.sentNanos());
         // The latency of a frame without rows is not comparable with that of the others.
         if (!isLocal() && request.rowCount() > 0) {
+            unansweredBytes.recordSilence(detector.getSilenceNanos(request.sentNanos()), request.sentNanos());
             unansweredBytes.recordSend(frameLength, request.sentNanos());
         }
         pendingRequests.addEntry(new PendingRequests.Entry(request, frameLength, payloadSignature, sentRows), listener);
@@ -243,7 +244,7 @@ public final class LeafConnection implements LinkListener {
         if (suspected && !wasSuspected) {
             context.metrics().recordEjection();
         }
-        unansweredBytes.setCounted(detector.getSilenceNanos(nowNanos) <= UnansweredBytes.MAX_SILENCE_NANOS, nowNanos);
+        unansweredBytes.recordSilence(detector.getSilenceNanos(nowNanos), nowNanos);
         long intervalNanos = slow ? SLOW_HEARTBEAT_INTERVAL_NANOS : HEARTBEAT_INTERVAL_NANOS;
         if (detector.getSilenceNanos(nowNanos) > SILENCE_TIMEOUT_NANOS) {
             close(new IOException("no answer for %d s".formatted(NANOSECONDS.toSeconds(SILENCE_TIMEOUT_NANOS))));

@@ -6,8 +6,11 @@ import io.trimfan.root.admission.LinkBacklog;
 
 /** One connection's share of the root's {@link LinkBacklog}. Only the worker's thread accesses it. */
 final class UnansweredBytes {
-    /** The frames of a leaf that is silent for longer are not waiting for the root's link. */
-    static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(100);
+    /**
+     * A leaf has stalled if it is silent for this much more than its idle latency. That is twice the delay that {@link LinkBacklog}
+     * allows, so a full link still exceeds its limit, and less than the time for which it tolerates an excess.
+     */
+    static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(40);
 
     private final LinkBacklog backlog;
     private long byteCount;
@@ -45,6 +48,11 @@ final class UnansweredBytes {
 
     double getQueuedFraction() {
         return queuedFraction;
+    }
+
+    /** Counts this connection's bytes only while its leaf has not stalled, since only then do they wait for the root's link. */
+    void recordSilence(long silenceNanos, long nowNanos) {
+        setCounted(silenceNanos <= idleLatencyNanos + MAX_SILENCE_NANOS, nowNanos);
     }
 
     /** Adds this connection's bytes to the backlog, or removes them. */

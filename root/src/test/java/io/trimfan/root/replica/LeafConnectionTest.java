@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.reuse.CacheReport;
+import io.trimfan.root.admission.LinkBacklog;
 import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message;
@@ -92,6 +93,17 @@ class LeafConnectionTest {
 
         assertThat(worker.links.get(ADDRESS).getLatest(Message.Ping.class).sentNanos())
                 .isEqualTo(dueNanos);
+    }
+
+    @Test
+    void framesOfAStalledLeafLeaveTheLinkBacklogBeforeItCausesRefusals() {
+        sendRequest(2);
+        LinkBacklog backlog = worker.context.admission().getLinkBacklog();
+        assertThat(backlog.getBacklogBytes()).isPositive();
+
+        connection.checkLiveness(false, worker.scheduler.getNanoTime() + MILLISECONDS.toNanos(50));
+
+        assertThat(backlog.getBacklogBytes()).isZero();
     }
 
     private void sendRequest(int protocolVersion) {
