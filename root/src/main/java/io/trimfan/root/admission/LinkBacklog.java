@@ -27,6 +27,9 @@ public final class LinkBacklog {
 
     static final long RECOVERY_NANOS = MILLISECONDS.toNanos(250);
 
+    /** For this long, a backlog is put down to a request with large rows. */
+    static final long LARGE_REQUEST_NANOS = SECONDS.toNanos(1);
+
     private static final long RATE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
     private static final long RATE_HALF_LIFE_NANOS = SECONDS.toNanos(30);
 
@@ -62,10 +65,14 @@ public final class LinkBacklog {
     @GuardedBy("this")
     private long recoveryNanos;
 
+    @GuardedBy("this")
+    private long largeRequestEndNanos;
+
     LinkBacklog(long nowNanos) {
         intervalStartNanos = nowNanos;
         withinLimitNanos = nowNanos;
         recoveryNanos = nowNanos;
+        largeRequestEndNanos = nowNanos;
     }
 
     /** Changes the backlog by {@code byteCount}, which is negative for frames that no longer count. */
@@ -105,12 +112,19 @@ public final class LinkBacklog {
                 || (backlogBytes > computeLimitBytes() && nowNanos - withinLimitNanos >= MIN_EXCESS_NANOS);
     }
 
-    /** Returns whether a request may send its frames. One with a long {@code timeoutNanos} accepts a longer backlog. */
-    synchronized boolean tryAdmit(long timeoutNanos, long nowNanos) {
+    /**
+     * Returns whether a request may send its frames. One with a long {@code timeoutNanos} accepts a longer backlog. Large rows use
+     * connections of their own, so their backlog refuses only other requests with large rows.
+     */
+    synchronized boolean tryAdmit(long timeoutNanos, boolean hasLargeRows, long nowNanos) {
+        boolean isExempt = !hasLargeRows && nowNanos - largeRequestEndNanos < 0;
         double timeoutFactor = Math.max(1, (double) timeoutNanos / ScoreQuery.DEFAULT_TIMEOUT.toNanos());
-        if (backlogBytes > timeoutFactor * computeLimitBytes() && isCongested(nowNanos)) {
+        if (!isExempt && backlogBytes > timeoutFactor * computeLimitBytes() && isCongested(nowNanos)) {
             recoveryNanos = nowNanos + RECOVERY_NANOS;
             return false;
+        }
+        if (hasLargeRows) {
+            largeRequestEndNanos = nowNanos + LARGE_REQUEST_NANOS;
         }
         meanRequestBytes += (bytesSinceAdmission - meanRequestBytes) / REQUEST_SAMPLE_DIVISOR;
         bytesSinceAdmission = 0;

@@ -37,6 +37,8 @@ public final class RequestPermit implements Permit {
     private final long admissionNanos;
     private final RowMemory rowMemory;
 
+    private volatile long socketWaitNanos;
+
     @GuardedBy("this")
     private long bodyNanos;
 
@@ -64,6 +66,9 @@ public final class RequestPermit implements Permit {
     @GuardedBy("this")
     private boolean hasLargeRows;
 
+    @GuardedBy("this")
+    private boolean needsSample;
+
     RequestPermit(AdmissionController controller, RowMemory rowMemory) {
         this.controller = controller;
         admissionNanos = controller.getNanoTime();
@@ -73,7 +78,12 @@ public final class RequestPermit implements Permit {
 
     @Override
     public long getAdmissionNanos() {
-        return admissionNanos;
+        return admissionNanos - socketWaitNanos;
+    }
+
+    @Override
+    public void recordSocketWait(long waitNanos) {
+        socketWaitNanos = waitNanos;
     }
 
     @Override
@@ -104,6 +114,7 @@ public final class RequestPermit implements Permit {
         long cost = (long) (candidateCount + FRAME_COST) * Math.max(1, partitionCount);
         long timeoutNanos = query.timeout().toNanos();
         Reservation memory = rowMemory.reserveEstimate(rowSize, catalog, candidateCount, partitionCount);
+        needsSample = rowMemory.needsSample(rowSize, candidateCount);
         if (!controller.tryStartRequest(cost)) {
             memory.close();
             throw createOverloadError();
@@ -118,14 +129,26 @@ public final class RequestPermit implements Permit {
         maxWorkerWaitNanos = Math.max(maxWorkerWaitNanos, waitNanos);
     }
 
+    /** Whether {@link #reserveBySample} must precede the fetch. */
+    public synchronized boolean needsSample() {
+        return needsSample;
+    }
+
+    /** Reserves for {@code candidateCount} rows like those of {@code sample}, or throws {@link Code#RESOURCE_EXHAUSTED}. */
+    public synchronized void reserveBySample(FetchedRows sample, int candidateCount) {
+        rowMemory.reserveBySample(rowSize, requireNonNull(share).memory, sample, candidateCount, share.partitionCount);
+    }
+
     /** Counts the fetched rows, or throws {@link Code#RESOURCE_EXHAUSTED} or {@link Code#TOO_LARGE}. */
     public synchronized void reserveRows(FetchedRows user, FetchedRows candidates) {
         rowMemory.reserveRows(rowSize, requireNonNull(share).memory, user, candidates, share.partitionCount);
     }
 
     /** Call just before the request sends its first frames. Throws {@link Code#RESOURCE_EXHAUSTED} if the link is congested. */
-    public synchronized void acquireLink() {
-        if (!controller.getLinkBacklog().tryAdmit(requireNonNull(share).timeoutNanos, controller.getNanoTime())) {
+    public synchronized void acquireLink(boolean sendsLargeRows) {
+        if (!controller
+                .getLinkBacklog()
+                .tryAdmit(requireNonNull(share).timeoutNanos, sendsLargeRows, controller.getNanoTime())) {
             share.memory.close();
             controller.cancelRequest(share);
             share = null;
@@ -144,7 +167,7 @@ public final class RequestPermit implements Permit {
 
     @Override
     public synchronized void checkDeadline() {
-        if (share != null && wasUnderLoad() && controller.getNanoTime() - admissionNanos > share.timeoutNanos) {
+        if (share != null && wasUnderLoad() && controller.getNanoTime() - getAdmissionNanos() > share.timeoutNanos) {
             throw new TrimfanException(
                     Code.RESOURCE_EXHAUSTED, "the root is overloaded, and has missed the deadline; retry later");
         }

@@ -8,6 +8,7 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.admission.MemoryBudget.Reservation;
 import io.trimfan.root.scoring.RecentRowSize;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Counts the rows and scores of the requests in progress. The size of a row is known only after its fetch, so a request
@@ -24,14 +25,23 @@ final class RowMemory {
     /** The mean row size of the last request, which stands in for that of a connection's first one. */
     private volatile long lastRowBytes;
 
+    /** The highest mean row size of any request. */
+    private final AtomicLong maxRowBytes = new AtomicLong();
+
     private volatile CatalogRowSize catalogRowSize = new CatalogRowSize(Catalog.EMPTY, 0);
 
     RowMemory(MemoryBudget budget) {
         this.budget = budget;
     }
 
+    /** Whether a connection's first request may have large rows, so that other clients' rows are no estimate of its own. */
+    boolean needsSample(RecentRowSize rowSize, int candidateCount) {
+        return rowSize.isUnknown() && candidateCount * maxRowBytes.get() > WORKER_BUFFER_BYTES;
+    }
+
     long estimateRowBytes(RecentRowSize rowSize, Catalog catalog, int candidateCount) {
-        return candidateCount * Math.max(rowSize.getBytesOrDefault(lastRowBytes), getFixedRowBytes(catalog));
+        long defaultBytes = needsSample(rowSize, candidateCount) ? 0 : lastRowBytes;
+        return candidateCount * Math.max(rowSize.getBytesOrDefault(defaultBytes), getFixedRowBytes(catalog));
     }
 
     /** Reserves what a request is likely to need. An estimate alone refuses no request on an idle root. */
@@ -41,6 +51,22 @@ final class RowMemory {
         resizeReservation(
                 reservation, Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, partitionCount)));
         return reservation;
+    }
+
+    /** Corrects the estimate by a {@code sample} of the request's rows, unless the store has returned none of them. */
+    void reserveBySample(
+            RecentRowSize rowSize,
+            Reservation reservation,
+            FetchedRows sample,
+            int candidateCount,
+            int partitionCount) {
+        int fetchedCount = sample.getCount() - sample.failedIndexes().cardinality();
+        if (fetchedCount > 0) {
+            rowSize.recordRequest(sumBytes(sample) / fetchedCount);
+        }
+        long rowBytes = candidateCount * rowSize.getBytesOrDefault(lastRowBytes);
+        long byteCount = Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, partitionCount));
+        resizeReservation(reservation, Math.max(reservation.getByteCount(), byteCount));
     }
 
     void reserveRows(
@@ -53,6 +79,7 @@ final class RowMemory {
         long meanRowBytes = candidateBytes / Math.max(1, candidates.getCount());
         rowSize.recordRequest(meanRowBytes);
         lastRowBytes = meanRowBytes;
+        maxRowBytes.accumulateAndGet(meanRowBytes, Math::max);
         long byteCount = computeBytes(sumBytes(user) + candidateBytes, candidates.getCount(), partitionCount);
         if (byteCount > budget.getCapacity()) {
             throw new TrimfanException(

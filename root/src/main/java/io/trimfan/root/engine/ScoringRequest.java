@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Lists;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.admission.RequestPermit;
@@ -15,6 +16,7 @@ import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.replica.ReplicaSet;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,8 @@ final class ScoringRequest implements FanOut.Listener {
 
     private static final long MAX_MARGIN_NANOS = MILLISECONDS.toNanos(250);
     private static final int MAX_RESTART_COUNT = 3;
+    private static final int SAMPLE_ROW_COUNT = 8;
+    private static final int SAMPLE_TIMEOUT_DIVISOR = 8;
 
     private final EngineContext context;
     private final List<Worker> workers;
@@ -93,7 +97,30 @@ final class ScoringRequest implements FanOut.Listener {
         replicaSeed = getWorker().batcher().drawReplicaSeed();
         fetchNanos = getNanoTime();
         selectAvoidedLeaves();
-        fetchSnapshot();
+        if (permit.needsSample()) {
+            fetchSample();
+        } else {
+            fetchSnapshot();
+        }
+    }
+
+    /** Learns the size of the request's rows from a few of them, before it fetches the rest. */
+    private void fetchSample() {
+        long[] ids = query.candidateIds();
+        long[] sampleIds = new long[Math.min(SAMPLE_ROW_COUNT, ids.length)];
+        Arrays.setAll(sampleIds, index -> ids[index * ids.length / sampleIds.length]);
+        RowLookup sample = context.rowCache()
+                .lookUpRows(
+                        Scope.CANDIDATE, sampleIds, context.view().getRequiredGroups(), ValueDemand.ALWAYS, fetchNanos);
+        getWorker()
+                .runWhenDone(
+                        sample.getCompletion(),
+                        Math.max(0, responseDueNanos - fetchNanos) / SAMPLE_TIMEOUT_DIVISOR,
+                        responseDueNanos,
+                        () -> runStep(() -> {
+                            permit.reserveBySample(sample.collectRows(), ids.length);
+                            runOnMatchingWorker(this::fetchSnapshot);
+                        }));
     }
 
     /** One draw applies to all partitions, so that few requests fetch the values that any cold leaf lacks. */
@@ -168,7 +195,8 @@ final class ScoringRequest implements FanOut.Listener {
                             }
                             permit.reserveRows(userRows, candidateRows);
                             if (restartCount == 0) {
-                                permit.acquireLink();
+                                permit.acquireLink(permit.hasLargeRows(
+                                        query, context.view().getCatalog()));
                             }
                             runOnMatchingWorker(() -> startFanOut(userRows, candidateRows, groups));
                         }));

@@ -2,7 +2,11 @@ package io.trimfan.root.scoring;
 
 /** One admitted request's share of the root's concurrency limit. */
 public interface Permit {
+    /** Returns when the deadline started. */
     long getAdmissionNanos();
+
+    /** Moves the start of the deadline back by the time for which the request had waited before the root read it. */
+    default void recordSocketWait(long waitNanos) {}
 
     /**
      * Marks the end of the upload. The request then counts as in progress until the caller releases the permit, so that the

@@ -12,6 +12,10 @@ public final class RecentRowSize {
         byteCount.accumulateAndGet(meanRowBytes, (recent, latest) -> Math.max(latest, (recent + latest) / 2));
     }
 
+    public boolean isUnknown() {
+        return byteCount.get() == UNKNOWN;
+    }
+
     /** Returns {@code defaultByteCount} if no request has been recorded. */
     public long getBytesOrDefault(long defaultByteCount) {
         long recent = byteCount.get();

@@ -223,7 +223,7 @@ class AdmissionControllerTest {
         controller.getLinkBacklog().addBytes(20_000_000, nowNanos);
         nowNanos += LinkBacklog.MIN_EXCESS_NANOS;
 
-        assertThatThrownBy(permit::acquireLink).hasMessageContaining("network link");
+        assertThatThrownBy(() -> permit.acquireLink(false)).hasMessageContaining("network link");
         assertThat(controller.allowsHedges()).isFalse();
         assertThat(controller.isOverloaded()).isFalse();
         assertThat(Stream.generate(this::startRequest).limit(AdmissionController.MAX_REQUEST_COUNT))

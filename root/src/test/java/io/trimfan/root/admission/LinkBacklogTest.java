@@ -43,15 +43,28 @@ class LinkBacklogTest {
     void onlyLastingExcessIsRefusedUntilTheLinkRecovers() {
         long excessNanos = LinkBacklog.MIN_EXCESS_NANOS;
         backlog.addBytes(5_000_001, 0);
-        assertThat(backlog.tryAdmit(TIMEOUT_NANOS, excessNanos - 1)).isTrue();
-        assertThat(backlog.tryAdmit(2 * TIMEOUT_NANOS, excessNanos)).isTrue();
-        assertThat(backlog.tryAdmit(TIMEOUT_NANOS, excessNanos)).isFalse();
+        assertThat(backlog.tryAdmit(TIMEOUT_NANOS, false, excessNanos - 1)).isTrue();
+        assertThat(backlog.tryAdmit(2 * TIMEOUT_NANOS, false, excessNanos)).isTrue();
+        assertThat(backlog.tryAdmit(TIMEOUT_NANOS, false, excessNanos)).isFalse();
 
         backlog.addBytes(-1, excessNanos);
-        assertThat(backlog.tryAdmit(TIMEOUT_NANOS, excessNanos)).isTrue();
+        assertThat(backlog.tryAdmit(TIMEOUT_NANOS, false, excessNanos)).isTrue();
         assertThat(backlog.isCongested(excessNanos + LinkBacklog.RECOVERY_NANOS - 1))
                 .isTrue();
         assertThat(backlog.isCongested(excessNanos + LinkBacklog.RECOVERY_NANOS))
+                .isFalse();
+    }
+
+    @Test
+    void backlogOfLargeRowsRefusesOnlyLargeRequests() {
+        assertThat(backlog.tryAdmit(TIMEOUT_NANOS, true, 0)).isTrue();
+        backlog.addBytes(59_000_000, 0);
+
+        assertThat(backlog.tryAdmit(TIMEOUT_NANOS, true, LinkBacklog.MIN_EXCESS_NANOS))
+                .isFalse();
+        assertThat(backlog.tryAdmit(TIMEOUT_NANOS, false, LinkBacklog.MIN_EXCESS_NANOS))
+                .isTrue();
+        assertThat(backlog.tryAdmit(TIMEOUT_NANOS, false, LinkBacklog.LARGE_REQUEST_NANOS))
                 .isFalse();
     }
 
@@ -73,7 +86,7 @@ class LinkBacklogTest {
                 backlog.recordDelivery(frame.length, leafNanos, frame.answerNanos);
                 backlog.addBytes(-frame.length, frame.answerNanos);
             }
-            if (!backlog.tryAdmit(TIMEOUT_NANOS, nowNanos)) {
+            if (!backlog.tryAdmit(TIMEOUT_NANOS, false, nowNanos)) {
                 // The first second measures the link.
                 refusedCount += nowNanos > 1e9 ? 1 : 0;
                 continue;

@@ -54,7 +54,7 @@ class RowMemoryTest {
     }
 
     @Test
-    void largeRowsRaiseTheEstimatesOfOnlyTheirOwnConnectionAndOfNewOnes() {
+    void largeRowsRaiseTheEstimateOfOnlyTheirOwnConnection() {
         RecentRowSize smallRowSize = new RecentRowSize();
         smallRowSize.recordRequest(100);
         memory.reserveRows(rowSize, memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1), USER, createRows(2000), 1);
@@ -62,8 +62,16 @@ class RowMemoryTest {
         assertThat(memory.estimateRowBytes(rowSize, LIST_CATALOG, 2000)).isGreaterThan(RowMemory.WORKER_BUFFER_BYTES);
         assertThat(memory.reserveEstimate(smallRowSize, LIST_CATALOG, 2000, 1).getByteCount())
                 .isEqualTo(2000 * (100 + Float.BYTES));
-        assertRefused(
-                () -> memory.reserveEstimate(new RecentRowSize(), LIST_CATALOG, 2000, 1), Code.RESOURCE_EXHAUSTED);
+    }
+
+    @Test
+    void newConnectionBesideLargeRowsIsEstimatedFromASampleOfItsOwnRows() {
+        assertThat(memory.needsSample(rowSize, 2000)).isFalse();
+        memory.reserveRows(rowSize, memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1), USER, createRows(2000), 1);
+
+        reserveForNewConnection(FetchedRows.of(1, null));
+        assertRefused(() -> reserveForNewConnection(createRows(8)), Code.RESOURCE_EXHAUSTED);
+        assertRefused(() -> reserveForNewConnection(FetchedRows.ofFailure(1)), Code.RESOURCE_EXHAUSTED);
     }
 
     @Test
@@ -81,6 +89,13 @@ class RowMemoryTest {
         Reservation reservation = memory.reserveEstimate(rowSize, LIST_CATALOG, 20_000, 1);
 
         assertRefused(() -> memory.reserveRows(rowSize, reservation, USER, createRows(20_000), 1), Code.TOO_LARGE);
+    }
+
+    private void reserveForNewConnection(FetchedRows sample) {
+        RecentRowSize newRowSize = new RecentRowSize();
+        Reservation reservation = memory.reserveEstimate(newRowSize, LIST_CATALOG, 2000, 1);
+        assertThat(memory.needsSample(newRowSize, 2000)).isTrue();
+        memory.reserveBySample(newRowSize, reservation, sample, 2000, 1);
     }
 
     private static FetchedRows createRows(int rowCount) {

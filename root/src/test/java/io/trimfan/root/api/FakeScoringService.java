@@ -53,6 +53,7 @@ public final class FakeScoringService implements ScoringService {
     final AtomicInteger heldPermitCount = new AtomicInteger();
     final AtomicInteger admittedCount = new AtomicInteger();
     final Queue<ScoreQuery> queries = new ConcurrentLinkedQueue<>();
+    final Queue<Long> socketWaitNanos = new ConcurrentLinkedQueue<>();
     final Queue<Long> invalidatedIds = new ConcurrentLinkedQueue<>();
     public volatile Catalog catalog = CATALOG;
     volatile Runnable catalogReadListener = () -> {};
@@ -107,6 +108,11 @@ public final class FakeScoringService implements ScoringService {
             @Override
             public long getAdmissionNanos() {
                 return admissionNanos;
+            }
+
+            @Override
+            public void recordSocketWait(long waitNanos) {
+                socketWaitNanos.add(waitNanos);
             }
 
             @Override

@@ -6,7 +6,9 @@ import static io.trimfan.root.api.ApiFixture.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
@@ -14,6 +16,7 @@ import io.grpc.Metadata;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.epoll.Epoll;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.ScoringGrpc;
@@ -38,7 +41,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +52,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SlowClientTest extends AbstractApiTest {
     private static final int RESPONSE_SCORE_COUNT = 1 << 20;
     private static final int BLOCKING_THREAD_COUNT = 4;
+    private static final Duration BLOCK_DURATION = Duration.ofSeconds(3);
     /** With at least 4 bytes per score, their responses are twice the limit. */
     private static final int UNREAD_CALL_COUNT = 2 * RootMemory.MAX_RESPONSE_BYTES / (4 * RESPONSE_SCORE_COUNT);
 
@@ -198,25 +201,49 @@ class SlowClientTest extends AbstractApiTest {
     }
 
     @Test
-    @ExpectedToFail("K100: the deadline starts when the root reads a request, not when the request reaches its socket")
-    void requestThatWaitedInTheSocketPastItsDeadlineIsNotScored() throws IOException {
+    void timeInTheSocketCountsTowardsTheDeadline() throws IOException {
+        assumeTrue(Epoll.isAvailable());
+
+        sendBehindBlockedEventLoop(/* isFollowed= */ false);
+
+        assertThat(api.service.socketWaitNanos)
+                .singleElement()
+                .matches(nanos -> nanos > BLOCK_DURATION.toNanos() * 9 / 10);
+    }
+
+    @Test
+    @ExpectedToFail("K100: the kernel reports only when a connection's latest data arrived")
+    void timeInTheSocketCountsAlthoughAnotherRequestHasJustArrived() throws IOException {
+        sendBehindBlockedEventLoop(/* isFollowed= */ true);
+
+        assertThat(api.service.socketWaitNanos).first().matches(nanos -> nanos > BLOCK_DURATION.toNanos() * 9 / 10);
+    }
+
+    /** Leaves a request in its socket for {@link #BLOCK_DURATION}. If it {@code isFollowed}, another one arrives at the end. */
+    private void sendBehindBlockedEventLoop(boolean isFollowed) throws IOException {
         CompletableFuture<Void> paused = new CompletableFuture<>();
-        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
         api.service.catalogReadListener = () -> {
             paused.complete(null);
             resumed.join();
         };
-        // The write stands in for a starved event loop.
-        OutputStream output = openSocket().getOutputStream();
-        output.write((formatHeaders("/v1/features/write", 2) + "{}").getBytes(UTF_8));
-        assertThat(paused).succeedsWithin(TIMEOUT);
-        output.write((formatHeaders("/v1/score", JSON_REQUEST.length()) + JSON_REQUEST).getBytes(UTF_8));
-        resumed.completeOnTimeout(true, 2 * ScoreQuery.DEFAULT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-        await().atMost(TIMEOUT)
-                .until(() -> sumMetric("trimfan_api_call_seconds_count") + sumMetric("trimfan_api_errors_total") == 2);
-
-        assertThat(api.service.queries).isEmpty();
+        Socket socket = openSocket();
+        socket.setTcpNoDelay(true);
+        OutputStream output = socket.getOutputStream();
+        byte[] request = (formatHeaders("/v1/score", JSON_REQUEST.length()) + JSON_REQUEST).getBytes(UTF_8);
+        try {
+            // The write stands in for a starved event loop.
+            output.write((formatHeaders("/v1/features/write", 2) + "{}").getBytes(UTF_8));
+            assertThat(paused).succeedsWithin(TIMEOUT);
+            output.write(request);
+            Uninterruptibles.sleepUninterruptibly(BLOCK_DURATION);
+            if (isFollowed) {
+                output.write(request);
+            }
+        } finally {
+            resumed.complete(null);
+        }
+        await().atMost(TIMEOUT).until(() -> !api.service.socketWaitNanos.isEmpty());
     }
 
     private double sumMetric(String name) {

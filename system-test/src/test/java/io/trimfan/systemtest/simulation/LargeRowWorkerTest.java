@@ -56,6 +56,15 @@ class LargeRowWorkerTest {
 
             cluster.events.advanceMillis(200);
             assertThat(result).isCompleted();
+
+            // Each permit stands for a new connection, which must not inherit the size of those rows.
+            long[] smallRowIds = LongStream.range(1000, 1300).toArray();
+            ScoreQuery smallQuery =
+                    new CheckedRequest(cluster, Duration.ofMillis(200), smallRowIds, List.of(), false).getQuery();
+            lastWorker.pauseMillis(300);
+            CompletableFuture<ScoreResult> smallResult = engine.score(smallQuery, engine.tryAdmit());
+            cluster.events.advanceMillis(200);
+            assertThat(smallResult).isCompleted();
         }
     }
 }

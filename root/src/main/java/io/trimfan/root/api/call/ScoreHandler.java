@@ -79,10 +79,12 @@ public final class ScoreHandler {
         }
         long sendDelayNanos = SendDelay.getDelayNanos(getChannel(context));
         Permit permit = service.tryAdmit();
-        return permit == null
-                ? OVERLOADED
-                : new Admission.Admitted(
-                        body -> scoreRequest(context, codec, body, permit, sendDelayNanos), permit::release);
+        if (permit == null) {
+            return OVERLOADED;
+        }
+        permit.recordSocketWait(SocketWait.getWaitNanos(getChannel(context)));
+        return new Admission.Admitted(
+                body -> scoreRequest(context, codec, body, permit, sendDelayNanos), permit::release);
     }
 
     private CompletableFuture<Admission.Response> scoreRequest(
