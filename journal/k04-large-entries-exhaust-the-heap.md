@@ -20,3 +20,13 @@ disk again, and more if a batch changes one entity repeatedly. Limiting requests
 
 **Cost.** The rows of a batch past 32 MiB are computed twice, and an expiry reads its row twice. The time of an entry still grows with the rows
 that it rewrites, and the shard's other writes wait for it.
+
+## Concurrent fetches of one large entity
+
+A fetch learned that it had passed 8 MiB only by loading the entity, and did so on an event loop. With 40 clients that read an entity of 124 MiB every 2 s, a
+node did not run out of heap, as was suspected. But it sent only 40 MiB in 10 s, and after a restart less than 1 MiB. `LargeEntities` now knows the
+sizes of such entities, so their fetches go straight to the two threads. The same runs then sent 4,960 and 2,728 MiB. Forty clients that did not read their replies ended the node neither before nor after.
+
+**Test.** `DatabaseTest.fetchWithASmallLimitDoesNotLoadALargeEntity`.
+
+**Cost.** At its start, a node scans its rows once more if a table's blocks are large enough to hold an entity of 24 MiB.

@@ -12,3 +12,9 @@ see what they would after a restart of the process.
 **Test.** `RestoredDiskTest.logThatGoesBackWithoutAProcessRestartLeavesAGap`.
 
 **Cost.** Clients reconnect once after each failure of a replica. The protocol is unchanged.
+
+## Other rewinds on a live connection
+
+A node's own log goes back only when it reopens. But a client may also have read entries from another voter. If that one is lost before a voter with an old disk
+has caught up, and the operator overrides the vote guard, the shard's log goes back without a handshake. This was found by reading and not reproduced, and the runbook
+restarts the roots anyway. An override now closes the node's client connections too. `RestoredDiskTest.overrideOfTheVoteGuardMakesClientsCheckTheLogAgain` checks only that step.

@@ -23,6 +23,6 @@ above the limit as if it were at it. The larger import is part of rule version 3
 
 **Rejected.** Dropping the excess updates, as 0.2.0 drops all of them, or storing them without Base64. Neither helps an entity that has already grown.
 
-**Test.** `OutgrownEntityTest`.
+**Test.** `OutgrownEntityTest`. With default heaps, entities of 124 and 170 MiB that 729a25e9 had filled also grew to 166 and 228 MiB after the upgrade, and were backed up and restored.
 
 **Cost.** A node and a command need heap for a few copies of such an entity. An entity above 180 MiB, which 0.2.0 could neither fetch nor back up, can still pass 240.

@@ -194,6 +194,8 @@ final class ReplicaSupervisor implements AutoCloseable {
         RaftReplica current = replica;
         if (current != null) {
             current.overrideGuard();
+            // The next leader may lack entries that the clients of this node have seen on another.
+            generation.incrementAndGet();
         } else {
             overridden = true;
         }

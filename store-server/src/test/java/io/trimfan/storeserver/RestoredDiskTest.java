@@ -114,6 +114,20 @@ class RestoredDiskTest {
         assertThat(FeatureStoreContract.fetchRow(client, 100).getRevision()).isEqualTo(revision);
     }
 
+    @Test
+    void overrideOfTheVoteGuardMakesClientsCheckTheLogAgain(@TempDir Path directory) throws IOException {
+        try (TestStore shard = new TestStore(directory.resolve("shard"), 3)) {
+            shard.startAll();
+            shard.stopNodes(2, 3);
+            shard.awaitStatus(1, status -> !status.writable());
+            long generation = shard.getReplica(1).getGeneration();
+
+            shard.createAdmin().overrideVoteGuard(1);
+
+            assertThat(shard.getReplica(1).getGeneration()).isNotEqualTo(generation);
+        }
+    }
+
     @SuppressWarnings("unchecked") // The field's type is known.
     private static void injectFailure(RaftReplica replica) throws ReflectiveOperationException {
         Field field = RaftReplica.class.getDeclaredField("failure");

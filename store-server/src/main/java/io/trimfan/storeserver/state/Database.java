@@ -54,6 +54,7 @@ final class Database implements AutoCloseable {
     private final Consumer<Throwable> failureListener;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final PartialEntryLock partialEntryLock = new PartialEntryLock();
+    private final LargeEntities largeEntities = new LargeEntities();
     private final WriteOptions writeOptions;
     private final RocksDB rocks;
     private final EntityCache cache;
@@ -90,6 +91,7 @@ final class Database implements AutoCloseable {
         writeOptions = new WriteOptions().setDisableWAL(true);
         try {
             rocks.verifyChecksum();
+            largeEntities.loadSizes(rocks);
         } catch (RocksDBException e) {
             close();
             throw new IOException("the rows are damaged: " + e.getMessage(), e);
@@ -115,6 +117,7 @@ final class Database implements AutoCloseable {
 
     /** Returns null for each entity without a value. Throws if the values have more than {@code maxBytes}. */
     byte[] @Nullable [] readEntities(List<byte[]> keys, long maxBytes) {
+        checkFetchBytes(keys, largeEntities.countFetchBytes(keys), maxBytes);
         byte[] @Nullable [] values = new byte[keys.size()][];
         List<CacheMiss> misses = new ArrayList<>();
         long byteCount = 0;
@@ -124,22 +127,26 @@ final class Database implements AutoCloseable {
                 misses.add(new CacheMiss(index, cache.getWriteCount(keys.get(index))));
             } else {
                 values[index] = value;
-                byteCount += countFetchBytes(value);
+                byteCount += countFetchBytes(value.length);
             }
         }
         if (!misses.isEmpty() && byteCount <= maxBytes) {
             byteCount += readMisses(keys, misses, values, maxBytes - byteCount);
         }
+        checkFetchBytes(keys, byteCount, maxBytes);
+        return values;
+    }
+
+    private static void checkFetchBytes(List<byte[]> keys, long byteCount, long maxBytes) {
         if (byteCount > maxBytes) {
             throw new TrimfanException(
                     Code.TOO_LARGE, "%d rows have more than the limit of %d bytes", keys.size(), maxBytes);
         }
-        return values;
     }
 
     /** An entity that has outgrown its limit counts as one at the limit, so that a fetch can still have it. */
-    private static int countFetchBytes(byte[] value) {
-        return Math.min(value.length, StoredEntity.MAX_BYTES);
+    static int countFetchBytes(int storedBytes) {
+        return Math.min(storedBytes, StoredEntity.MAX_BYTES);
     }
 
     private record CacheMiss(int index, long writeCount) {}
@@ -156,7 +163,7 @@ final class Database implements AutoCloseable {
                 byte[] value = batch.get(index) != null ? batch.get(index) : rocks.get(missingKeys.get(index));
                 if (value != null) {
                     values[misses.get(index).index] = value;
-                    byteCount += countFetchBytes(value);
+                    byteCount += countFetchBytes(value.length);
                     cache.fillValue(missingKeys.get(index), value, misses.get(index).writeCount);
                 }
             }
@@ -188,6 +195,7 @@ final class Database implements AutoCloseable {
         values.forEach((key, value) -> {
             if (Keys.isEntity(key.array())) {
                 cache.writeValue(key.array(), value);
+                largeEntities.recordSize(key.array(), value.length);
             }
         });
     }

@@ -67,7 +67,7 @@ public interface ShardReplica {
     @Nullable
     NodeIdentity findIdentity();
 
-    /** Returns a number that changes whenever the open replica fails, after which its log may go back. Never blocks. */
+    /** Returns a number that changes whenever the open replica fails or its vote guard is overridden, after which the log may go back. Never blocks. */
     long getGeneration();
 
     /** Never fails or blocks. */

@@ -3,10 +3,12 @@ package io.trimfan.storeserver.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.feature.Scope;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +58,27 @@ final class DatabaseTest {
         assertThatThrownBy(() -> database.readEntities(keys, 10 * VALUE_BYTES))
                 .hasMessageContaining("more than the limit");
         assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void fetchWithASmallLimitDoesNotLoadALargeEntity() throws IOException {
+        int largeBytes = 40 << 20;
+        database.writeValues(Map.of(ByteBuffer.wrap(keys.getFirst()), new byte[largeBytes]));
+        var _ = database.createCheckpoint(directory.resolve("copy"));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        try (Database reopened = new Database(directory.resolve("copy"), 0, failures::add)) {
+            for (Database target : List.of(database, reopened)) {
+                long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+                assertThatThrownBy(() -> target.readEntities(keys, 8 << 20))
+                        .hasMessageContaining("more than the limit");
+                assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes)
+                        .isLessThan(largeBytes);
+                assertThat(target.readEntities(keys, 2L * largeBytes)[0]).hasSize(largeBytes);
+
+                target.writeValues(Map.of(ByteBuffer.wrap(keys.getFirst()), new byte[VALUE_BYTES]));
+                assertThat(target.readEntities(keys, 8 << 20)[0]).hasSize(VALUE_BYTES);
+            }
+        }
     }
 
     private RandomAccessFile openTable() throws IOException {
