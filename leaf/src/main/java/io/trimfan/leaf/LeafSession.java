@@ -45,6 +45,9 @@ public final class LeafSession implements LinkListener {
     /** A live root sends a heartbeat every few seconds, so a longer silence means that its machine has failed. */
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
+    /** Stands for the scores of an interrupted shadow frame. */
+    private static final float[] NO_SCORES = {};
+
     private static final Logger logger = LoggerFactory.getLogger(LeafSession.class);
 
     private final ModelManager models;
@@ -62,6 +65,7 @@ public final class LeafSession implements LinkListener {
     private int protocolVersion;
     private long lastScoringNanos;
     private long lastQueueNanos;
+    private Runnable progressListener = () -> {};
 
     /** When the incomplete frame began to arrive, or its progress was last reported. */
     private OptionalLong partialFrameNanos = OptionalLong.empty();
@@ -219,8 +223,14 @@ public final class LeafSession implements LinkListener {
         long delayNanos = queueDelay.recordFrame(request.sentNanos(), startNanos);
         BusyPeriod busyPeriod = roots.getBusyPeriod();
         lastQueueNanos = Math.min(delayNanos, busyPeriod.startFrame(startNanos));
-        getProgressReporter()
-                .startFrame(request.timeoutMicros(), state.isShadowVersion(request.versionId()), startNanos);
+        ProgressReporter reporter = getProgressReporter();
+        reporter.startFrame(request.timeoutMicros(), startNanos);
+        // A shadow frame reports no progress, so that the users' calls behind it fail over.
+        progressListener = state.isShadowVersion(request.versionId())
+                ? new ShadowTimeLimit(
+                        this::getNanoTime,
+                        startNanos + ShadowTimeLimit.computeLimitNanos(request.timeoutMicros(), delayNanos))
+                : reporter;
         boolean expired = delayNanos > MICROSECONDS.toNanos(request.timeoutMicros());
         Message answer =
                 expired ? rejectRequest(request, RejectionReason.EXPIRED) : answerRequest(request, state, startNanos);
@@ -278,10 +288,14 @@ public final class LeafSession implements LinkListener {
 
     private float[] scoreBatch(LoadedModel model, TiledBatch batch) {
         long startNanos = getNanoTime();
-        batch.setProgressListener(getProgressReporter());
-        float[] scores = model.scoreBatch(batch, metrics, startNanos);
-        lastScoringNanos = getNanoTime() - startNanos;
-        return scores;
+        batch.setProgressListener(progressListener);
+        try {
+            float[] scores = model.scoreBatch(batch, metrics, startNanos);
+            lastScoringNanos = getNanoTime() - startNanos;
+            return scores;
+        } catch (ShadowTimeLimit.ExceededException _) {
+            return NO_SCORES;
+        }
     }
 
     private Message createReply(
@@ -291,6 +305,10 @@ public final class LeafSession implements LinkListener {
             @Nullable CacheReport report,
             long requiredBytes,
             long startNanos) {
+        if (scores.length != request.rowCount()) {
+            // A root takes EXPIRED before the timeout for a step of the clock, and closes the connection.
+            return rejectRequest(request, RejectionReason.NOT_SERVING);
+        }
         ModelVersion name = model.getName();
         metrics.recordScores(name, scores.length, getNanoTime() - startNanos);
         return new ScoreReply(

@@ -38,12 +38,9 @@ final class ProgressReporter implements Runnable {
         links.remove(link);
     }
 
-    /** A shadow frame is not reported, so that the users' calls behind it fail over. */
-    void startFrame(int timeoutMicros, boolean isShadow, long nowNanos) {
-        intervalNanos = isShadow
-                ? Long.MAX_VALUE
-                : Math.clamp(
-                        MICROSECONDS.toNanos(timeoutMicros) / TIMEOUT_DIVISOR, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    void startFrame(int timeoutMicros, long nowNanos) {
+        intervalNanos = Math.clamp(
+                MICROSECONDS.toNanos(timeoutMicros) / TIMEOUT_DIVISOR, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
         latestNanos = nowNanos;
     }
 

@@ -1,6 +1,7 @@
 package io.trimfan.leaf;
 
 import static io.trimfan.transport.Message.ANY_VERSION;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -284,14 +285,38 @@ class LeafSessionTest {
         assertThat(link.getMessages()).doesNotContain(new Message.Progress());
     }
 
+    @Test
+    void onlyShadowFrameIsInterruptedAfterHalfOfItsTimeout() {
+        FakeLink slowLink = new FakeLink(createSlowClock(MILLISECONDS.toNanos(35)));
+        session.onOpen(slowLink);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
+        applyDeployment(STABLE.startCanary(Canary.selectUsers("v2", 100, Canary.Mode.SHADOW), CHANGE));
+        int versionId = slowLink.getLatest(Standby.class).version().versionId();
+
+        session.onMessage(
+                createRequest(LIKES, versionId, slowLink.getScheduler().getNanoTime(), 5), 0);
+        assertThat(slowLink.getMessages().getLast())
+                .isEqualTo(new Message.Rejection(REQUEST_ID, Message.RejectionReason.NOT_SERVING));
+
+        applyDeployment(STABLE.startCanary(Canary.selectUsers("v2", 100, Canary.Mode.SHADOW), CHANGE)
+                .startCanary(Canary.selectUsers("v2", 100, Canary.Mode.USERS), CHANGE));
+        session.onMessage(
+                createRequest(LIKES, versionId, slowLink.getScheduler().getNanoTime(), 5), 0);
+        assertScore(slowLink.getMessages().getLast(), "v2", 10);
+    }
+
     private void useSlowProgressClock() {
-        // Every reading of this clock takes a whole interval.
-        Scheduler slowScheduler = new Scheduler() {
+        var _ = roots.getProgressReporter(createSlowClock(ProgressReporter.MAX_INTERVAL_NANOS));
+    }
+
+    /** Every reading of the result takes {@code stepNanos}. */
+    private Scheduler createSlowClock(long stepNanos) {
+        return new Scheduler() {
             private long nowNanos;
 
             @Override
             public long getNanoTime() {
-                nowNanos += ProgressReporter.MAX_INTERVAL_NANOS;
+                nowNanos += stepNanos;
                 return nowNanos;
             }
 
@@ -305,7 +330,6 @@ class LeafSessionTest {
                 return scheduler.schedule(delayNanos, action);
             }
         };
-        var _ = roots.getProgressReporter(slowScheduler);
     }
 
     private void completeHandshake(int protocolVersion) {

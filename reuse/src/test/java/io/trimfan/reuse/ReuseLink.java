@@ -136,6 +136,10 @@ final class ReuseLink {
                         WordAssertions.assertWordsEqualPayload((WordBatch) batch, assembled.getFirst());
                     }
                     assembled.add(TileReader.rebuildPayload(batch, ColumnTile.MAX_ROW_COUNT));
+                    if (batch.getRowCount() > 0) {
+                        // An interrupted shadow frame ends after some of its tiles, which must not affect the next.
+                        var _ = batch.loadTile(0, Long.SIZE);
+                    }
                     return new float[0];
                 });
         BitSet missingRows = new BitSet();

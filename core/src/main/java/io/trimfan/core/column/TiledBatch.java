@@ -20,9 +20,9 @@ public interface TiledBatch {
      */
     ColumnTile loadTile(int firstRow, int maxRowCount);
 
-    /** Replaces the listener of {@link #reportProgress}. */
+    /** Replaces the listener of {@link #reportProgress}. It may throw to end the batch. */
     void setProgressListener(Runnable listener);
 
-    /** Shows that the scorer is running. Each load does so, and a scorer that spends long on a tile must too. */
+    /** Shows that the scorer is running. Each load does so, and a scorer that spends long on a tile must too, where its state is valid for another batch. */
     void reportProgress();
 }

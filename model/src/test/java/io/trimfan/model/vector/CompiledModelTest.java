@@ -39,6 +39,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Arbitrary;
@@ -428,6 +430,8 @@ class CompiledModelTest implements FeatureProviders {
     /** Scores all inputs with one scorer, so that state left by a batch would corrupt the next. Compares bits. */
     private static void assertEqualsReference(Model model, CompiledModel compiled, List<Input> inputs) {
         BatchScorer scorer = compiled.createScorer();
+        SplittableRandom interruptions =
+                new SplittableRandom(model.getSignature().getFeatures().size());
         for (Input input : inputs) {
             // The extra element must stay unchanged.
             float[] expected = new float[input.rows().size() + 1];
@@ -441,7 +445,28 @@ class CompiledModelTest implements FeatureProviders {
                 Arrays.fill(actual, Float.MIN_VALUE);
                 scorer.scoreBatch(batch, actual);
                 assertArrayEquals(expected, actual);
+
+                interruptBatch(scorer, batch, interruptions.nextInt(1 << interruptions.nextInt(8)));
+                Arrays.fill(actual, Float.MIN_VALUE);
+                scorer.scoreBatch(batch, actual);
+                assertArrayEquals(expected, actual);
             }
         }
+    }
+
+    /** Throws from the progress listener after {@code reportCount} reports, as a leaf does in a slow shadow frame. */
+    private static void interruptBatch(BatchScorer scorer, TiledBatch batch, int reportCount) {
+        AtomicInteger count = new AtomicInteger();
+        batch.setProgressListener(() -> {
+            if (count.getAndIncrement() == reportCount) {
+                throw new CancellationException();
+            }
+        });
+        try {
+            scorer.scoreBatch(batch, new float[batch.getRowCount()]);
+        } catch (CancellationException _) {
+            // The caller checks the next batch.
+        }
+        batch.setProgressListener(() -> {});
     }
 }

@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shadow canaries, and what roots record of a canary. Every response is also checked against the reference. */
 @ExtendWith(QuietLogs.class)
@@ -64,7 +63,6 @@ class ShadowScenarioTest {
     }
 
     @Test
-    @ExpectedToFail("Record 22: a leaf cannot interrupt a shadow frame")
     void shadowThatExceedsTheDeadlineCostsNoResponses() {
         String version = startShadow();
         cluster.leaves
@@ -73,6 +71,7 @@ class ShadowScenarioTest {
                         leaf.process().scoringNanos = scoredVersion -> scoredVersion.equals(version) ? 300_000_000 : 0);
 
         assertThat(cluster.runTraffic(2000)).allMatch(CheckedRequest::isComplete);
+        assertThat(cluster.analyzeCanary("click").hasScoredNothing()).isTrue();
     }
 
     @Test

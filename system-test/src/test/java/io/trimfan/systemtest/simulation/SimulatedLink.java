@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.trimfan.leaf.ShadowTimeLimit;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
@@ -25,6 +26,7 @@ final class SimulatedLink implements Link {
     private final LinkListener listener;
     private SimulatedLink peer;
     private long lastDeliveryNanos;
+    private long shadowLimitNanos;
     private boolean closed;
     private boolean hasSentWelcome;
 
@@ -55,6 +57,13 @@ final class SimulatedLink implements Link {
                 ? (int) (process.scoringNanos.applyAsLong(reply.version())
                         + process.rowScoringNanos * reply.scores().length)
                 : 0;
+        boolean isShadow = message instanceof Message.ScoreReply reply && process.isShadowVersion.test(reply.version());
+        if (isShadow && scoringNanos > shadowLimitNanos) {
+            // Stands in for the leaf's own interruption, which needs a clock that advances while it scores.
+            lastDeliveryNanos = Math.max(lastDeliveryNanos, process.consumeFrameCpu(shadowLimitNanos));
+            return send(new Message.Rejection(
+                    ((Message.ScoreReply) message).requestId(), Message.RejectionReason.NOT_SERVING));
+        }
         ByteBuf frame = MessageCodec.encode(
                         scoringNanos == 0 ? message : setScoringTime((Message.ScoreReply) message, scoringNanos))
                 .joinBuffers();
@@ -69,8 +78,6 @@ final class SimulatedLink implements Link {
         }
         if (message instanceof Message.ScoreRequest || message instanceof Message.ScoreReply) {
             long endNanos = process.consumeFrameCpu(scoringNanos);
-            boolean isShadow =
-                    message instanceof Message.ScoreReply reply && process.isShadowVersion.test(reply.version());
             for (long nanos = endNanos - scoringNanos + PROGRESS_INTERVAL_NANOS;
                     nanos < endNanos && !isShadow;
                     nanos += PROGRESS_INTERVAL_NANOS) {
@@ -84,7 +91,8 @@ final class SimulatedLink implements Link {
             peer.close();
         }
         if (!closed) {
-            Runnable delivery = () -> scheduleDelivery(() -> peer.receiveFrame(bytes, corrupt));
+            long sentNanos = events.getNanoTime();
+            Runnable delivery = () -> scheduleDelivery(() -> peer.receiveFrame(bytes, corrupt, sentNanos));
             if (process.uplink == null) {
                 delivery.run();
             } else {
@@ -151,7 +159,7 @@ final class SimulatedLink implements Link {
     }
 
     // Only corruption and a refused handshake may fail a link. Any other exception fails the test.
-    private void receiveFrame(ByteBuf bytes, boolean corrupt) {
+    private void receiveFrame(ByteBuf bytes, boolean corrupt, long sentNanos) {
         if (closed) {
             return;
         }
@@ -161,6 +169,10 @@ final class SimulatedLink implements Link {
             Frame frame = Frame.read(corrupt ? bytes.writeZero(64) : bytes, Frame.MAX_BODY_LENGTH);
             message = MessageCodec.decode(frame);
             assertThat(corrupt).as("a corrupt frame was accepted").isFalse();
+            if (message instanceof Message.ScoreRequest request) {
+                shadowLimitNanos =
+                        ShadowTimeLimit.computeLimitNanos(request.timeoutMicros(), events.getNanoTime() - sentNanos);
+            }
             process.messageObserver.accept(peer.process.name, message);
             listener.onMessage(message, frame.getLength());
         } catch (ProtocolException e) {
