@@ -225,9 +225,9 @@ public final class LeafSession implements LinkListener {
         lastQueueNanos = Math.min(delayNanos, busyPeriod.startFrame(startNanos));
         ProgressReporter reporter = getProgressReporter();
         reporter.startFrame(request.timeoutMicros(), startNanos);
-        // A shadow frame reports no progress, so that the users' calls behind it fail over.
         progressListener = state.isShadowVersion(request.versionId())
                 ? new ShadowTimeLimit(
+                        reporter,
                         this::getNanoTime,
                         startNanos + ShadowTimeLimit.computeLimitNanos(request.timeoutMicros(), delayNanos))
                 : reporter;

@@ -17,10 +17,12 @@ public final class ShadowTimeLimit implements Runnable {
         }
     }
 
+    private final Runnable reporter;
     private final LongSupplier clock;
     private final long endNanos;
 
-    ShadowTimeLimit(LongSupplier clock, long endNanos) {
+    ShadowTimeLimit(Runnable reporter, LongSupplier clock, long endNanos) {
+        this.reporter = reporter;
         this.clock = clock;
         this.endNanos = endNanos;
     }
@@ -35,5 +37,6 @@ public final class ShadowTimeLimit implements Runnable {
         if (clock.getAsLong() - endNanos > 0) {
             throw new ExceededException();
         }
+        reporter.run();
     }
 }

@@ -275,14 +275,14 @@ class LeafSessionTest {
     }
 
     @Test
-    void longShadowFrameReportsNoProgress() {
+    void longShadowFrameReportsProgress() {
         useSlowProgressClock();
         completeHandshake(Message.MAX_PROTOCOL_VERSION);
         applyDeployment(STABLE.startCanary(Canary.selectUsers("v2", 100, Canary.Mode.SHADOW), CHANGE));
 
         assertScore(sendRequest(LIKES, link.getLatest(Standby.class).version().versionId(), 5), "v2", 10);
 
-        assertThat(link.getMessages()).doesNotContain(new Message.Progress());
+        assertThat(link.getMessages()).contains(new Message.Progress());
     }
 
     @Test

@@ -2,8 +2,11 @@ package io.trimfan.root.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.ImmutableLongArray;
+import io.trimfan.core.Json;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.change.EntityKey;
@@ -25,7 +28,12 @@ import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.reuse.root.ReuseEncoder;
 import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.root.scoring.InputWriter;
+import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.root.scoring.Timeline;
 import io.trimfan.store.RowRead;
+import java.io.IOException;
+import java.io.StringWriter;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -101,6 +109,24 @@ class OmissionResolverTest {
         knownFeatures = catalog.getUnionSignature();
         assertPayloadsEqualCompleteRows(fetchRows());
         assertThat(fetchReads().getLast().ttlMillis()).isEqualTo(StoredEntity.NEVER);
+    }
+
+    @Test
+    void debugInputsListOnlyTheOmittedFeaturesAsAbsent() throws IOException {
+        ScoreResult result = new ScoreResult(
+                "",
+                List.of(),
+                List.of(),
+                projectRows(fetchRows(), features).getSnapshot(),
+                new Timeline(0, 0, 0, 0, ImmutableLongArray.of()));
+        StringWriter text = new StringWriter();
+        try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
+            json.writeStartObject();
+            new InputWriter(result, catalog).writeFields(json, 0b101);
+        }
+
+        assertThat(Json.MAPPER.readTree(text.toString()).get(InputWriter.ABSENT_KEY))
+                .hasToString("[\"f0\",\"f2\"]");
     }
 
     /** For each set of features, compares with rows in the full layout, of which those that omit one of the set do not exist. */

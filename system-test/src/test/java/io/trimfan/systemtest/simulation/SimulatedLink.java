@@ -60,7 +60,7 @@ final class SimulatedLink implements Link {
         boolean isShadow = message instanceof Message.ScoreReply reply && process.isShadowVersion.test(reply.version());
         if (isShadow && scoringNanos > shadowLimitNanos) {
             // Stands in for the leaf's own interruption, which needs a clock that advances while it scores.
-            lastDeliveryNanos = Math.max(lastDeliveryNanos, process.consumeFrameCpu(shadowLimitNanos));
+            consumeFrameCpu(shadowLimitNanos);
             return send(new Message.Rejection(
                     ((Message.ScoreReply) message).requestId(), Message.RejectionReason.NOT_SERVING));
         }
@@ -77,15 +77,7 @@ final class SimulatedLink implements Link {
             bytes.setByte(index, bytes.getByte(index) ^ (1 << random.nextInt(Byte.SIZE)));
         }
         if (message instanceof Message.ScoreRequest || message instanceof Message.ScoreReply) {
-            long endNanos = process.consumeFrameCpu(scoringNanos);
-            for (long nanos = endNanos - scoringNanos + PROGRESS_INTERVAL_NANOS;
-                    nanos < endNanos && !isShadow;
-                    nanos += PROGRESS_INTERVAL_NANOS) {
-                for (SimulatedLink link : process.links) {
-                    link.sendProgressAt(nanos);
-                }
-            }
-            lastDeliveryNanos = Math.max(lastDeliveryNanos, endNanos);
+            consumeFrameCpu(scoringNanos);
         }
         if (peer.process.crashed) {
             peer.close();
@@ -102,7 +94,19 @@ final class SimulatedLink implements Link {
         return bytes.readableBytes();
     }
 
-    /** Stands in for the leaf's own reports, which need a clock that advances while it scores. A shadow frame has none. */
+    private void consumeFrameCpu(long scoringNanos) {
+        long endNanos = process.consumeFrameCpu(scoringNanos);
+        for (long nanos = endNanos - scoringNanos + PROGRESS_INTERVAL_NANOS;
+                nanos < endNanos;
+                nanos += PROGRESS_INTERVAL_NANOS) {
+            for (SimulatedLink link : process.links) {
+                link.sendProgressAt(nanos);
+            }
+        }
+        lastDeliveryNanos = Math.max(lastDeliveryNanos, endNanos);
+    }
+
+    /** Stands in for the leaf's own reports, which need a clock that advances while it scores. */
     private void sendProgressAt(long nanos) {
         if (hasSentWelcome) {
             lastDeliveryNanos = Math.max(lastDeliveryNanos, nanos);
