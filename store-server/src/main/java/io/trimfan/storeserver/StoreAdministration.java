@@ -125,7 +125,7 @@ public final class StoreAdministration {
         return new ShardReport(
                 shard,
                 statuses.stream().anyMatch(NodeStatus::readable),
-                statuses.stream().anyMatch(NodeStatus::writable),
+                statuses.stream().anyMatch(NodeStatus::acceptsChanges),
                 redundant,
                 nodes);
     }

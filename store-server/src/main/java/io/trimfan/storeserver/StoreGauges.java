@@ -17,7 +17,7 @@ final class StoreGauges {
     static void register(MeterRegistry registry, Tags tags, ReplicaSupervisor supervisor, DataDirectory directory) {
         Map<String, ToDoubleFunction<NodeStatus>> gauges = new HashMap<>();
         gauges.put("readable", status -> status.readable() ? 1 : 0);
-        gauges.put("writable", status -> status.writable() ? 1 : 0);
+        gauges.put("writable", status -> status.acceptsChanges() ? 1 : 0);
         gauges.put("leader", status -> status.role() == RaftRole.LEADER ? 1 : 0);
         gauges.put("voting", status -> status.voting() ? 1 : 0);
         gauges.put("vote.guard.waiting", _ -> {

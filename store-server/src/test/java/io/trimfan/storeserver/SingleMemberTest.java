@@ -6,6 +6,8 @@ import static io.trimfan.storeserver.TestStore.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.trimfan.node.Credentials;
+import io.trimfan.store.FeatureStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -110,5 +112,21 @@ final class SingleMemberTest {
             assertThat(readRevisions(store.getReplica(nodeId), ROW_COUNT)).containsExactly(1L);
             assertThat(store.getStatus(nodeId).storeId()).isEqualTo(storeId);
         }
+    }
+
+    @Test
+    void aFencedShardIsNotReportedAsWritable() throws IOException {
+        store.startAll();
+        FeatureStore.setFenced(store.getUri(), Credentials.NONE, true);
+        assertThat(store.fetchMetric(1, "writable")).isZero();
+
+        store.stopNodes(1);
+        store.startAll();
+        assertThat(store.createAdmin().fetchReport().shards().getFirst().writable())
+                .isFalse();
+        assertThat(store.getStatus(1).detail()).contains("resume-store-writes");
+
+        FeatureStore.setFenced(store.getUri(), Credentials.NONE, false);
+        await().atMost(TestStore.TIMEOUT).until(() -> store.fetchMetric(1, "writable") == 1);
     }
 }

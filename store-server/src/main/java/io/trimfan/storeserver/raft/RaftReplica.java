@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import io.trimfan.store.backend.WriteFence;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
@@ -300,6 +301,8 @@ public final class RaftReplica implements AutoCloseable {
             detail = leader == null ? "no leader is known" : "not up to date with a leader that a majority confirms";
         } else if (spaceShortage != null) {
             detail = spaceShortage;
+        } else if (stateMachine.isFenced()) {
+            detail = WriteFence.MESSAGE;
         }
         return new NodeStatus(
                 identity.storeId(),

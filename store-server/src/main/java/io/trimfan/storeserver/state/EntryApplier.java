@@ -47,6 +47,7 @@ final class EntryApplier {
     private final Map<Long, GroupLayout> storedLayouts = new ConcurrentHashMap<>();
     private volatile LogClock clock;
     private volatile int ruleVersion;
+    private volatile boolean isFenced;
     private AppliedState state;
 
     EntryApplier(Database database, int maxHistoryEntityCount, LongConsumer changeCounter) {
@@ -58,6 +59,7 @@ final class EntryApplier {
         storedLayouts.putAll(parseLayouts(ShardReader.readLayouts(database)));
         byte[] version = database.readValue(Keys.RULE_VERSION);
         ruleVersion = version == null ? 1 : version[0];
+        isFenced = database.readValue(Keys.FENCE) != null;
         byte[] time = database.readValue(Keys.CLOCK);
         clock = new LogClock(time == null ? 0 : Longs.fromByteArray(time), new ChangeRule(storedLayouts::get));
     }
@@ -70,6 +72,11 @@ final class EntryApplier {
     /** Any thread may call this. */
     int getRuleVersion() {
         return ruleVersion;
+    }
+
+    /** Any thread may call this. */
+    boolean isFenced() {
+        return isFenced;
     }
 
     TermIndex getLastEntry() {
@@ -105,7 +112,9 @@ final class EntryApplier {
                 database, transaction, state, position, changedEntities, maxHistoryEntityCount);
         transaction.writeValue(Keys.APPLIED_STATE, state.encode());
         transaction.writeValue(Keys.CLOCK, Longs.toByteArray(entry.commitTimeMillis()));
+        boolean hasFence = transaction.readValue(Keys.FENCE) != null;
         transaction.commit();
+        isFenced = hasFence;
         clock = new LogClock(entry.commitTimeMillis(), clock.rule());
         changeCounter.accept(changedEntities.size());
         return results;

@@ -172,6 +172,11 @@ public final class ShardStateMachine extends BaseStateMachine {
         return requireNonNull(applier).openReader();
     }
 
+    public boolean isFenced() {
+        EntryApplier current = applier;
+        return current != null && current.isFenced();
+    }
+
     /** Returns the highest rule version of the applied entries. */
     public int getRuleVersion() {
         return requireNonNull(applier).getRuleVersion();

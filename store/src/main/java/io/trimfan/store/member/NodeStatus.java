@@ -1,6 +1,7 @@
 package io.trimfan.store.member;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.trimfan.store.backend.WriteFence;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -33,6 +34,11 @@ public record NodeStatus(
         @Nullable Long proofAgeMs,
         String detail,
         List<StoreMember> members) {
+    /** A fenced shard is {@link #writable}, since it must commit the fence's removal. Only {@link #detail} shows the fence. */
+    public boolean acceptsChanges() {
+        return writable && !detail.equals(WriteFence.MESSAGE);
+    }
+
     /** Returns the voters of this node's shard. */
     public List<StoreMember> selectVoters() {
         return members.stream()

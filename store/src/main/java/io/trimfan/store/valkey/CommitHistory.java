@@ -52,6 +52,14 @@ final class CommitHistory {
                         encodeText(lostEpoch));
     }
 
+    /** Returns what {@link #setReplicaCount} or a commit has set, or 0. */
+    static CompletionStage<Integer> fetchReplicaCount(ValkeyConnection connection) {
+        return connection
+                .getCommands()
+                .hget(ValkeyKeys.HISTORY, encodeText("replicas"))
+                .thenApply(count -> count == null ? 0 : Integer.parseInt(new String(count, US_ASCII)));
+    }
+
     /** Sets the number of replicas that the commits of this epoch wait for, at least. */
     static CompletionStage<Boolean> setReplicaCount(ValkeyConnection connection, int replicaCount) {
         return connection.getCommands().hset(ValkeyKeys.HISTORY, encodeText("replicas"), encodeText(replicaCount));

@@ -68,7 +68,9 @@ record ValkeyWriter(
         WriteConnection server = connectPrimary();
         ValkeyConnection connection = server.connection();
         ServerInfo info = server.awaitReply(connection.fetchInfo());
-        boolean wasFenced = server.awaitReply(server.getCommands().exists(ValkeyKeys.FENCE)) > 0;
+        // An interrupted removal leaves only the count. Since that does not stop changes, a copy must not rely on it.
+        boolean wasFenced = server.awaitReply(server.getCommands().exists(ValkeyKeys.FENCE)) > 0
+                || (!fenced && server.awaitReply(CommitHistory.fetchReplicaCount(connection)) == FENCED_REPLICA_COUNT);
         byte[][] keys = {ValkeyKeys.FENCE, ValkeyKeys.EXPIRIES, ValkeyKeys.FENCED_EXPIRIES};
         if (fenced) {
             server.awaitReply(

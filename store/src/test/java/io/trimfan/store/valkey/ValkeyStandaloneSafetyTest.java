@@ -5,6 +5,7 @@ import static io.trimfan.store.FeatureStoreContract.assertFailure;
 import static io.trimfan.store.FeatureStoreContract.createGroup;
 import static io.trimfan.store.FeatureStoreContract.createWrites;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -467,5 +468,16 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
         Arrays.fill(ids, 1);
 
         assertFailure(store.fetchRows(CANDIDATE, ids), Code.TOO_LARGE, "exceed the limit");
+    }
+
+    @Test
+    void interruptedRemovalOfTheFenceCanBeRepeated() throws IOException {
+        FeatureStore.setFenced(primary.getUri(), Credentials.NONE, true);
+        primary.runCommand("DEL " + new String(ValkeyKeys.FENCE, US_ASCII));
+
+        assertThat(FeatureStore.setFenced(primary.getUri(), Credentials.NONE, false))
+                .isTrue();
+
+        assertThat(writeRow(1)).isEqualTo(fetchRevision(1));
     }
 }
