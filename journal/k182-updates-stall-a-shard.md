@@ -5,11 +5,11 @@ reads of nonexistent posts failed. 15,000 updates of one user of 5 MB stalled th
 
 **Cause.** A log entry was limited by the bytes of its changes, but an update's time grows with the stored entity. No proof completes while an entry is applied.
 
-**Fix.** `ChangePacer` commits updates, and repeated changes of an entity, in consecutive slices. The first has 128, and each further one is sized from the duration of
+**Fix.** `ChangePacer` commits updates, and repeated changes of an entity, in consecutive slices. The first has 32, and each further one is sized from the duration of
 the last, for 0.2 s. An expiry also no longer decodes a whole group to hold its few updated values.
 
 **Rejected.** A fixed limit is either too large for large entities, or makes cheap calls take hundreds of round trips. Splitting an entry on the nodes would change
-what a failed batch leaves behind.
+what a failed batch leaves behind. A first slice of 128 was too slow on the user of 5 MB: it passed for a slow round trip, and 59 of 348 reads of nonexistent posts failed.
 
 **Tests.** `ChangePacerTest`, and `ReplicatedStoreTest.callOfManySmallUpdatesTakesSeveralLogEntries`.
 

@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
  * previous slice's duration reveals. Other changes do not count.
  */
 record ChangePacer(Function<List<RowChange>, Commit> committer, LongSupplier clock) {
-    private static final int MIN_SLICE_COUNT = 128;
+    private static final int MIN_SLICE_COUNT = 32;
     private static final int MAX_SLICE_COUNT = 2048;
     private static final int MAX_GROWTH_FACTOR = 8;
     private static final long TARGET_NANOS = MILLISECONDS.toNanos(200);

@@ -27,7 +27,7 @@ class ChangePacerTest {
         assertThat(measureSlices(ChangePacerTest::createUpdate, ROUND_TRIP, Duration.ofNanos(400_000)))
                 .allMatch(duration -> duration.toMillis() < 250);
         assertThat(measureSlices(_ -> EntityChange.ofDeletion(CANDIDATE, 1), ROUND_TRIP, Duration.ofMillis(2)))
-                .allMatch(duration -> duration.toMillis() < 600);
+                .allMatch(duration -> duration.toMillis() < 250);
     }
 
     @Test
@@ -36,7 +36,7 @@ class ChangePacerTest {
         assertThat(measureSlices(ChangePacerTest::createUpdate, ROUND_TRIP, changeTime))
                 .hasSizeLessThan(15);
         assertThat(measureSlices(ChangePacerTest::createUpdate, Duration.ofMillis(500), changeTime))
-                .hasSizeLessThan(15);
+                .hasSizeLessThan(20);
         assertThat(measureSlices(id -> EntityChange.ofWrite(CANDIDATE, id, new byte[0]), ROUND_TRIP, changeTime))
                 .hasSize(1);
     }
