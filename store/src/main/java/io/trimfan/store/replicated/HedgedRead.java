@@ -65,8 +65,7 @@ final class HedgedRead<R extends Reply> {
     private void advanceRead() {
         long nowNanos = scheduler.getNanoTime();
         NodeConnection replica = selectReplica(nowNanos);
-        boolean waiting = pendingReplicas.stream()
-                .anyMatch(pending -> !pending.getDetector().isSuspected(nowNanos));
+        boolean waiting = pendingReplicas.stream().anyMatch(pending -> rankReplica(pending, nowNanos) < 2);
         long waitedNanos = nowNanos - lastSentNanos;
         long delayNanos = getHedgeDelayNanos(replica, nowNanos);
         if (staleReply != null
@@ -185,7 +184,10 @@ final class HedgedRead<R extends Reply> {
     /** Returns 0 for a replica that should give a fresh reply or improve on the stale one, and 2 for a silent one. */
     private int rankReplica(NodeConnection replica, long nowNanos) {
         if (replica.getDetector().isSuspected(nowNanos)) {
-            return 2;
+            // A write that waits for an election makes a working replica silent, so a stale reply must not rule it out.
+            boolean mayBeFresh = replica.getAgeNanos()
+                    < MAX_FRESH_AGE_NANOS - replica.getDetector().getSilenceNanos(nowNanos);
+            return staleReply != null && mayBeFresh && nowNanos - startNanos < TARGET_NANOS / 2 ? 0 : 2;
         }
         long maxAgeNanos = staleReply == null
                 ? MAX_FRESH_AGE_NANOS

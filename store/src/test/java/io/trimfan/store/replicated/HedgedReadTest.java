@@ -58,6 +58,7 @@ class HedgedReadTest {
         };
         private long fetchNanos = MILLISECONDS.toNanos(1);
         private long idleNanos;
+        private long ageNanos;
 
         FakeNode(int nodeId) {
             this.nodeId = nodeId;
@@ -73,12 +74,16 @@ class HedgedReadTest {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Envelope envelope) {
+            if (envelope.message() instanceof Request.Write) {
+                // It waits for a leader.
+                return;
+            }
             Reply reply;
             idleNanos = Math.max(idleNanos, scheduler.getNanoTime());
             if (envelope.message() instanceof Request.Fetch) {
                 sentFetchCount++;
                 idleNanos += fetchNanos;
-                reply = new Reply.Rows(1, 0, new byte[0][], new long[0]);
+                reply = new Reply.Rows(1, ageNanos, new byte[0][], new long[0]);
             } else {
                 reply = new Reply.Status(
                         new NodeStatus(
@@ -137,6 +142,33 @@ class HedgedReadTest {
         }
 
         assertThat(countAnsweredReads()).isEqualTo(READ_COUNT);
+    }
+
+    @Test
+    void staleReplyYieldsToAReplicaThatIsSilentOnlyBecauseItsWriteWaits() {
+        assertThat(readAgeNanosBesideWaitingWrites()).isZero();
+    }
+
+    @Test
+    void staleReplyIsUsedIfTheSilentReplicasHaveFailed() {
+        nodes.stream().skip(1).forEach(node -> node.idleNanos = SECONDS.toNanos(60));
+
+        assertThat(readAgeNanosBesideWaitingWrites()).isEqualTo(SECONDS.toNanos(2));
+    }
+
+    /** Reads from a stale replica and two suspected ones, and allows the read a fetch's usual 70 ms. */
+    private long readAgeNanosBesideWaitingWrites() {
+        nodes.getFirst().ageNanos = SECONDS.toNanos(2);
+        nodes.stream().skip(3).forEach(node -> node.connection.close("it is not part of this test"));
+        for (FakeNode node : nodes.subList(1, 3)) {
+            var _ = node.connection.sendRequest(new Request.Write(new byte[0]));
+        }
+        scheduler.advanceToMillis(100);
+
+        CompletableFuture<Reply.Rows> read =
+                new HedgedRead<>(pool, 0, policy, scheduler, new Request.Fetch(0, false, List.of())).start();
+        scheduler.advanceToMillis(170);
+        return read.resultNow().ageNanos();
     }
 
     private long countAnsweredReads() {
