@@ -38,3 +38,12 @@ It starts in the same way. It changes [redeliveries with a default TTL](k154-rep
 
 Three voters and a listener of 729a25e9 were also upgraded one at a time under 12,487 writes, updates and deletions with event times and TTLs, with no
 snapshot. No call failed. The four replicas were equal byte for byte after each step, and after a kill and replay. No update was held until the listener had been upgraded.
+
+## The upgrade check
+
+`bin/check-upgrade` repeats such an upgrade with every role, on the store check's cluster. These runs had four reserved cores.
+
+| From | To | Shards | Acknowledged changes | Scores | Longest write stall | Result |
+| --- | --- | ---: | ---: | ---: | ---: | --- |
+| 729a25e9 | 0b1c321a | 2 | 99,230 | 2.2 M | 0.4 s | Passed |
+| 0b1c321a | 7878acc9, with [one more fix](stale-reply-beside-waiting-writes.md) | 1 | 66,367 | 1.7 M | 0.3 s | Passed |
