@@ -33,5 +33,24 @@ The fixture of the last gave every incomplete outcome a latency of 500 ms, and n
 
 **Cost.** A loaded root that is paused answers the requests in progress with 429. An overload workload passes only if its driver has enough cores.
 
-**Still open.** The time in a starved root's sockets is what `SlowClientTest.requestThatWaitedInTheSocketPastItsDeadlineIsNotScored` shows. It is marked as
-expected to fail.
+## The time in the socket
+
+The deadline now starts earlier by the age of the connection's latest data, from `TCP_INFO`, if that exceeds 10 ms. It costs one system call per request. A request that has waited out its deadline
+is not scored: a loaded root refuses it, and a nearly idle one lists every partition as missing. So a stall of the root now shows as refusals where it showed as late responses.
+`SlowClientTest.timeInTheSocketCountsTowardsTheDeadline` and `StarvedRootTest` together replace the test that was expected to fail, whose fake service had no deadline to apply.
+
+## Still open
+
+On a contended host, the driver needed about 1.5 ms of CPU time per request, so it sent a sixth of the burst of `overload.json`. These runs have that workload's cluster, with a step from 15 to 600 requests
+per second for 6 s. Two roots shared 2 cores, the driver had 2, and everything else 3. The three bursts followed one start of the roots.
+
+| Build | Neither answered nor refused in time, of about 3,700 |
+| --- | --- |
+| Before | 2,583, 274, 269 |
+| With the socket's time, and a margin that grew with the threads' recent delay | 613, 245, 169 |
+
+At most 41 of those were due to the driver's late sending. The margin was dropped: it caused 120 refusals in `SlowMachineAdmissionTest`, and its own gain was not separated from the noise. The socket's time alone was not measured.
+
+- In a root's first burst, on one core, C2's threads took 60% of the core and the API thread got 23%, so refusals were a second late. Lowering C2's priority shortened that, but left 2,548 of 5,946 late.
+- In later bursts, most late outcomes are in the first second, when the root admits several times its capacity before it detects the overload.
+- A busy connection's latest data is always new, so its requests' wait is not seen. `SlowClientTest.timeInTheSocketCountsAlthoughAnotherRequestHasJustArrived` is expected to fail.

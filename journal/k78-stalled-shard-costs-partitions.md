@@ -14,3 +14,5 @@ A response has one snapshot, so those candidates are `FETCH_FAILED` in every par
 and 16 on a busy machine. With the [compiler options](k82-first-requests.md) too, it lost none of 3,897 on 4 cores. A fetch that times out leaves 35 ms, so a stall of the root or leaf of that length still costs the partition.
 
 **Cost.** A second fetch that times out is not tried again in the same request, although it now waits longer.
+
+**Later runs** on 4 cores of a busy host lost 2 of 3,902 and 0 of 3,903. A run on 2 cores lost 12.

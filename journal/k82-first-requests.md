@@ -20,3 +20,6 @@ Rehearsing on the real leaves would put synthetic requests into the metrics and 
 **Cost.** A root's CPU time per request rose from 3.9 to 4.0 ms with row reuse, and from 5.1 to 5.9 ms with plain frames: one run each, with 6 partitions on a busy machine.
 
 **What remains.** The first requests are still slow, since the cache is empty and the leaves and the store of a new cluster are cold too: one took 117 ms. The main job's warm-up was not measured again.
+
+**Later runs** on 4 cores of a busy host lost 0, 9, 0 and 5 of about 3,630, so two of four reported the bug. All but one of those losses were in the new cluster. In the run that recorded their times, they were the
+requests of its first 50 ms, which waited up to 88 ms for a worker, 54 ms for the store and 57 ms for a leaf. That is not fixed. A run on 2 cores lost 89.

@@ -1,0 +1,22 @@
+# The Java client's hedges exceeded the byte bound
+
+**Found by** a developer (a model), from record 12. The recorded case did not repeat: with plain frames at 20 requests per second and a
+round trip of 15 to 24 ms, the worst leaf received 1.007 times its required bytes, and 1.058 when 8% of the responses were 60 ms late. Mixed
+sizes did break the bound. With one request in 30 taking a leaf 60 ms, two roots and no fault, the leaves received 1.47 times the bytes.
+
+**Cause.** The budget for slow responses counted requests, but the slow requests are the large ones. It also saved up to 256 attempts
+without a time limit. And a connection counted as stalled, with a budget of 20%, after one check interval of 10 ms, which can be less than
+its round trip.
+
+**Fix.** That budget counts the requests' bytes, starts empty, and its savings decay with a time constant of 10 s. A connection has stalled
+once a health check is unanswered for twice its lowest round trip. The same run then gave 1.005, with 31 hedges denied.
+
+**The bound's other exceptions remain.** No scheme with hedges can bound every window ([byte-bound.md](byte-bound.md)), and the limit of 1
+KB is the brief's own. A root's start and the benchmark's warm-up are still left out; that was not revisited. The retries of incomplete
+responses and the hedges of stalled connections follow a fault, and still count requests.
+
+**Test.** `RetryPolicyTest.hedgesOfAny30SecondsAddAtMostSixPercentOfTheBytes`. `eachCauseHasItsOwnBudget` now expects no initial hedges. The
+rule for round trips has no test of its own.
+
+**Cost.** A client with under about 3 requests per second, or a much larger request than its usual ones, hedges only stalled connections. A
+request's size stands in for the leaves' bytes, which is inexact if the requests name different partitions or carry large context features.
