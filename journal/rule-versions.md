@@ -47,3 +47,5 @@ snapshot. No call failed. The four replicas were equal byte for byte after each 
 | --- | --- | ---: | ---: | ---: | ---: | --- |
 | 729a25e9 | 0b1c321a | 2 | 99,230 | 2.2 M | 0.4 s | Passed |
 | 0b1c321a | 7878acc9, with [one more fix](stale-reply-beside-waiting-writes.md) | 1 | 66,367 | 1.7 M | 0.3 s | Passed |
+
+**It can fail.** A build that applied old entries by the latest rule was reported with `EVENT_ORDER` for 2 entities, on each replica. That run upgraded only the store nodes.

@@ -14,3 +14,5 @@ The test below shows that it gives this result.
 and two failed replicas then delayed a stale reply past 70 ms; `staleReplyIsUsedIfTheSilentReplicasHaveFailed` shows that.
 
 **Cost.** In the 0.8 s after a fresh replica falls silent, a read that only a stale one answers takes about 35 ms longer.
+
+The schedule passed once with the fix. That shows little, since the run's other failures of a leader had passed without it.
