@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -147,8 +148,9 @@ public final class ModelManager {
     private void followDeployment(Deployment deployment) {
         if (deployment.revision().epoch() != epoch) {
             // A registry that lost changes may have given a version's name to another artifact.
-            epoch = deployment.revision().epoch();
             previousEpochModels.putAll(loadedModels);
+            previousEpochModels.keySet().retainAll(listRollbackTargets(deployment));
+            epoch = deployment.revision().epoch();
             loadedModels.clear();
             releaseCount++;
         }
@@ -178,6 +180,22 @@ public final class ModelManager {
         if (model != null) {
             activateModel(model);
         }
+    }
+
+    /**
+     * Returns the versions to which the ending epoch could roll back, or none if {@code next} shows that changes were lost. A canary is
+     * left out, because the latest publication is the likeliest to be lost and repeated.
+     */
+    private List<ModelVersion> listRollbackTargets(Deployment next) {
+        Deployment last = state.desiredState().deployment();
+        if (last == null
+                || last.revision().epoch() != epoch
+                || next.revision().number() < last.revision().number()) {
+            return List.of();
+        }
+        return Stream.concat(Stream.of(last.stableVersion()), last.previousVersions().stream())
+                .map(version -> new ModelVersion(last.model(), version))
+                .toList();
     }
 
     /** Loads the latest earlier version that fits, which the leaf kept serving until its restart, and activates it. */

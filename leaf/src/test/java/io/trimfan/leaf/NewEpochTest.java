@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.Topology;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new epoch, in which a version's name may have other content. Version 1 is the target of a rollback from version 2. */
 class NewEpochTest {
@@ -64,6 +66,41 @@ class NewEpochTest {
         rollBackInNewEpoch();
 
         assertThat(models.getState().activeModel().getName().version()).isEqualTo("2");
+    }
+
+    @Test
+    void canaryOfThePreviousEpochIsNotUsed() {
+        followDeployment(deployment.startCanary(Canary.selectUsers("3", 1, Canary.Mode.USERS), CHANGE), 2000);
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+
+        followDeployment(deployment.withEpoch(2).deployVersion("3", CHANGE), 3000);
+
+        assertThat(models.getState().activeModel().getName().version()).isEqualTo("2");
+    }
+
+    @Test
+    void versionIsNotUsedIfTheNewEpochHasFewerChanges() {
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+
+        followDeployment(Deployment.of("click", "1", 2, CHANGE), 2000);
+
+        assertThat(models.getState().activeModel().getName().version()).isEqualTo("2");
+    }
+
+    @Test
+    @ExpectedToFail("K242: a deployment names its versions without a digest")
+    void lostVersionIsNotUsedAfterAsManyChangesWereRepeated() {
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+
+        // Both deployments were lost, and version 1 was published again.
+        followDeployment(Deployment.of("click", "other", 2, CHANGE).deployVersion("1", CHANGE), 2000);
+
+        assertThat(models.getState().activeModel().getName().version()).isEqualTo("2");
+    }
+
+    private void followDeployment(Deployment next, long untilMillis) {
+        models.updateDesiredState(new DesiredState(TOPOLOGY, next));
+        scheduler.advanceToMillis(untilMillis);
     }
 
     private void rollBackInNewEpoch() {

@@ -24,10 +24,16 @@ record AdoptedRecords(Topology topology, @Nullable Deployment deployment) {
         // A root of an earlier release passes on only some of a record's fields.
         boolean isSameChange = stored.revision().equals(deployment.revision())
                 && stored.stableVersion().equals(deployment.stableVersion())
-                && findCanaryVersion(stored).equals(findCanaryVersion(deployment));
+                && (findCanaryVersion(stored).equals(findCanaryVersion(deployment))
+                        || lacksUserCanary(deployment, stored));
         return isSameChange
                 ? OptionalLong.empty()
                 : OptionalLong.of(deployment.revision().epoch());
+    }
+
+    /** Record version 1 has no canary in place of one by user. */
+    private static boolean lacksUserCanary(Deployment adopted, Deployment stored) {
+        return adopted.canary() == null && stored.findUserCanaryVersion() != null;
     }
 
     private static Optional<String> findCanaryVersion(Deployment deployment) {

@@ -121,7 +121,8 @@ class CanaryCommandsTest {
                         .path("warnings")
                         .isEmpty());
 
-        cluster.tryCommand("rollout", "promote", "click").assertFailure("a root started during the canary", "--force");
+        cluster.tryCommand("rollout", "promote", "click")
+                .assertFailure("a root started or left during the canary", "--force");
 
         // The restarted roots observe a later canary from its start.
         cluster.runCommand("rollout", "rollback", "click");
@@ -246,6 +247,22 @@ class CanaryCommandsTest {
             await().atMost(TestCluster.TIMEOUT).until(() -> client.listRootIds().contains("unreachable"));
             cluster.tryCommand("rollout", "promote", "click").assertFailure("root unreachable", "--force");
         }
+    }
+
+    @Test
+    void promotionIsRefusedAfterARootHasLeft() {
+        try (RegistryClient client = cluster.connectRegistry()) {
+            client.registerRoot(new RootRecord("leaving", "127.0.0.1:1"));
+            await().atMost(TestCluster.TIMEOUT).until(() -> client.listRootIds().contains("leaving"));
+            startCanary("identical", "--user-percent=50");
+        }
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> cluster.tryCommand("rollout", "analyze", "click", "--json")
+                        .parseJson()
+                        .path("warnings")
+                        .isEmpty());
+
+        cluster.tryCommand("rollout", "promote", "click").assertFailure("started or left", "--force");
     }
 
     @Test

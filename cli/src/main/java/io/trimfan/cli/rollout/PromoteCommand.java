@@ -77,10 +77,10 @@ final class PromoteCommand implements Runnable {
                     result.trial().version(),
                     String.join("; ", result.warnings()));
         }
-        if (verdict != Verdict.PASS && result.isPartial()) {
+        if (verdict != Verdict.PASS && (result.isPartial() || admin.haveRootsChanged(model))) {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION,
-                    "version '%s' may have failed, because a root started during the canary and earlier figures may be lost. Wait until 'rollout analyze %s' gives 'pass', or pass --force",
+                    "version '%s' may have failed, because a root started or left during the canary and earlier figures may be lost. Wait until 'rollout analyze %s' gives 'pass', or pass --force",
                     result.trial().version(),
                     model);
         }

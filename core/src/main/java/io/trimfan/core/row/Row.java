@@ -77,6 +77,7 @@ public final class Row {
     /**
      * Returns, by {@linkplain GroupLayout#omitFeatures omitting layout}, the features that only that layout makes nullable and that
      * have a value in this row. The stored row does not record them. They are part of the shape, so a row without values has them too.
+     * The bits from the layout's feature count on are for the caller that computes them.
      */
     public Map<GroupLayout, BitSet> getRetainedIndexes() {
         return retainedIndexes;

@@ -14,6 +14,7 @@ import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.storage.RecordReader;
+import io.trimfan.registry.storage.RegistryPaths;
 import io.trimfan.registry.storage.RegistrySession;
 import io.trimfan.registry.storage.Transaction;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /** Deployments, canaries and rollbacks. A change is durable on return; leaves follow it asynchronously. */
@@ -195,6 +197,16 @@ public final class RolloutAdmin {
                 checkNewVersion(transaction, model, version);
             }
             return deployment.rollBack(version, request.withTime(Instant.now()));
+        });
+    }
+
+    /** Whether a root has registered or left since the deployment of {@code model} last changed. */
+    public boolean haveRootsChanged(String model) {
+        return session.runOperation(znodes -> {
+            znodes.syncWithLeader();
+            Stat roots = znodes.findStat(RegistryPaths.ROOTS);
+            Stat deployment = znodes.findStat(RegistryPaths.toDeploymentPath(model));
+            return roots != null && deployment != null && roots.getPzxid() > deployment.getMzxid();
         });
     }
 

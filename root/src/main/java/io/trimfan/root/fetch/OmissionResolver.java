@@ -20,11 +20,11 @@ import java.util.function.Supplier;
  * which never change, so retiring a feature or undoing that affects no cached row. Thread-safe.
  */
 public final class OmissionResolver implements RowSource {
-    /** A row with a nullable feature that the root does not know yet is fetched again after this time, within the cache's 29 s. */
-    private static final long UNRESOLVED_TTL_MILLIS = 27_000;
-
-    /** {@code omittedIndexes} are the known features that only the layout defines as nullable. */
-    private record Form(BitSet omittedIndexes, boolean hasUnknownFeatures) {}
+    /**
+     * @param omittedIndexes the known features that only the layout defines as nullable
+     * @param unknownIndexes the nullable features that the root does not know. A row records them after its retained indexes.
+     */
+    private record Form(BitSet omittedIndexes, BitSet unknownIndexes) {}
 
     private final RowSource source;
     private final Supplier<Signature> knownFeatures;
@@ -50,6 +50,21 @@ public final class OmissionResolver implements RowSource {
         return source.getShardCount();
     }
 
+    /** Whether a feature that was unknown at the row's fetch has turned out to be one that its layout omits. */
+    @Override
+    public boolean hasHiddenValues(Row row) {
+        for (Map.Entry<GroupLayout, BitSet> entry : row.getRetainedIndexes().entrySet()) {
+            int featureCount = entry.getKey().getFeatures().size();
+            if (entry.getValue().length() > featureCount
+                    && entry.getValue()
+                            .get(featureCount, 2 * featureCount)
+                            .intersects(findForm(entry.getKey()).omittedIndexes())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private List<RowRead> resolveReads(List<RowRead> reads) {
         List<RowRead> resolved = new ArrayList<>(reads);
         Map<GroupLayout, Form> forms = new HashMap<>();
@@ -64,15 +79,15 @@ public final class OmissionResolver implements RowSource {
             List<Form> rowForms = row.getLayouts().stream()
                     .map(layout -> forms.computeIfAbsent(layout, this::findForm))
                     .toList();
-            boolean hasUnknownFeatures = rowForms.stream().anyMatch(Form::hasUnknownFeatures);
-            if (!hasUnknownFeatures
-                    && rowForms.stream().allMatch(form -> form.omittedIndexes().isEmpty())) {
+            if (rowForms.stream()
+                    .allMatch(form -> form.omittedIndexes().isEmpty()
+                            && form.unknownIndexes().isEmpty())) {
                 fullRow = row;
                 continue;
             }
-            long ttlMillis = hasUnknownFeatures ? Math.min(read.ttlMillis(), UNRESOLVED_TTL_MILLIS) : read.ttlMillis();
             resolved.set(
-                    index, new RowRead(resolveRow(row, rowForms), read.ageNanos(), read.superseded(), ttlMillis, null));
+                    index,
+                    new RowRead(resolveRow(row, rowForms), read.ageNanos(), read.superseded(), read.ttlMillis(), null));
         }
         return resolved;
     }
@@ -82,11 +97,15 @@ public final class OmissionResolver implements RowSource {
         for (int groupIndex = 0; groupIndex < forms.size(); groupIndex++) {
             GroupLayout layout = row.getLayout(groupIndex);
             int offset = row.getGroupOffset(groupIndex);
+            BitSet indexes = new BitSet();
             forms.get(groupIndex).omittedIndexes().stream()
                     .filter(index -> layout.isPresent(index, row.getBytes(), offset))
-                    .forEach(index -> retainedIndexes
-                            .computeIfAbsent(layout, _ -> new BitSet())
-                            .set(index));
+                    .forEach(indexes::set);
+            forms.get(groupIndex).unknownIndexes().stream()
+                    .forEach(index -> indexes.set(layout.getFeatures().size() + index));
+            if (!indexes.isEmpty()) {
+                retainedIndexes.put(layout, indexes);
+            }
         }
         return row.withRetainedIndexes(Map.copyOf(retainedIndexes));
     }
@@ -98,18 +117,18 @@ public final class OmissionResolver implements RowSource {
         }
         Signature known = knownFeatures.get();
         BitSet omittedIndexes = new BitSet();
-        boolean hasUnknownFeatures = false;
+        BitSet unknownIndexes = new BitSet();
         for (int index = 0; index < layout.getFeatures().size(); index++) {
             Feature stored = layout.getFeatures().get(index);
             Feature defined = known.findFeature(stored.name());
             if (defined == null) {
-                hasUnknownFeatures |= stored.nullable();
+                unknownIndexes.set(index, stored.nullable());
             } else if (!defined.nullable() && defined.asNullable().equals(stored)) {
                 omittedIndexes.set(index);
             }
         }
-        form = new Form(omittedIndexes, hasUnknownFeatures);
-        if (!hasUnknownFeatures) {
+        form = new Form(omittedIndexes, unknownIndexes);
+        if (unknownIndexes.isEmpty()) {
             finalForms.put(layout, form);
         }
         return form;

@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.change.StoredEntity;
+import io.trimfan.core.row.Row;
 import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.store.RowRead;
 import io.trimfan.store.backend.StoreFutures;
@@ -44,6 +45,10 @@ final class RowFetcher {
                 .map(part -> part.result()
                         .whenComplete((reads, failure) -> completeRows(
                                 part.indexes().stream().map(rows::get).toList(), reads, failure))));
+    }
+
+    boolean hasHiddenValues(Row row) {
+        return source.hasHiddenValues(row);
     }
 
     private void completeRows(List<PendingRow> rows, List<RowRead> reads, @Nullable Throwable failure) {

@@ -44,4 +44,9 @@ public interface RowSource {
                         .thenApply(rows ->
                                 Arrays.stream(rows).map(RowRead::ofCurrent).toList()));
     }
+
+    /** Whether a new fetch of the same revision would make more of the values of {@code row} readable. Depends only on its shape. */
+    default boolean hasHiddenValues(Row row) {
+        return false;
+    }
 }

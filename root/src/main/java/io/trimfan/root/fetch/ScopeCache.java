@@ -57,6 +57,7 @@ final class ScopeCache {
         @Nullable CacheEntry[] entries = table.findEntries(ids, coverage, nowNanos);
         BitSet rowsLackingValues = findRowsLackingValues(ids, entries, demand);
         Row completeRow = null;
+        Row resolvedRow = null;
         int refreshPhase = (int) Math.unsignedMultiplyHigh(nowNanos * 0x9E37_79B9_7F4A_7C15L, STALE_REFRESH_PERIOD);
         for (int index = 0; index < ids.length; index++) {
             long id = ids[index];
@@ -82,6 +83,15 @@ final class ScopeCache {
             if (!complete && row != null && groups.isSatisfiedBy(scope, row)) {
                 complete = true;
                 completeRow = row;
+            }
+            if (row != null
+                    && !row.getRetainedIndexes().isEmpty()
+                    && (resolvedRow == null || !row.hasSameShape(resolvedRow))) {
+                if (fetcher.hasHiddenValues(row)) {
+                    lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
+                    continue;
+                }
+                resolvedRow = row;
             }
             boolean hasStaleGroups = row != null && !row.getStaleGroups().isEmpty();
             boolean needsStaleGroups = hasStaleGroups && demand.needsEveryGroup();

@@ -6,11 +6,11 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.ImmutableLongArray;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.Json;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.change.EntityKey;
-import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
@@ -32,16 +32,21 @@ import io.trimfan.root.scoring.InputWriter;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;
 import io.trimfan.store.RowRead;
+import io.trimfan.transport.ManualScheduler;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bits of a row's ID select the features that its write omitted, while all were retired. */
 class OmissionResolverTest {
@@ -61,7 +66,9 @@ class OmissionResolverTest {
     private Signature knownFeatures = catalog.getUnionSignature();
     private final Row[] storedRows = writeRows();
     private final OmissionResolver resolver = new OmissionResolver(
-            RowSource.ofScopes((_, _) -> CompletableFuture.completedFuture(storedRows)), () -> knownFeatures);
+            RowSource.ofScopes((_, ids) -> CompletableFuture.completedFuture(
+                    Arrays.stream(ids).mapToObj(id -> storedRows[(int) id]).toArray(Row[]::new))),
+            () -> knownFeatures);
 
     @Test
     void allSetsOfOmittedFeaturesShareOneLayout() {
@@ -104,11 +111,30 @@ class OmissionResolverTest {
 
         assertThat(projectRows(fetchRows(), features.subList(0, 1)).getRowCount())
                 .isEqualTo(ROW_COUNT / 2);
-        assertThat(fetchReads().getLast().ttlMillis()).isLessThan(29_000);
+        RowCache cache = new RowCache(resolver, 64 << 20, new ManualScheduler(), new SimpleMeterRegistry());
+        RequiredGroups groups = new RequiredGroups(List.of(), List.of(Feature.DEFAULT_GROUP), 0);
+        Supplier<RowLookup> lookUp = () -> cache.lookUpRows(Scope.CANDIDATE, IDS, groups, ValueDemand.ALWAYS, 0);
+        assertThat(lookUp.get().getMissCount()).isEqualTo(ROW_COUNT);
+        assertThat(lookUp.get().getMissCount()).isZero();
 
         knownFeatures = catalog.getUnionSignature();
-        assertPayloadsEqualCompleteRows(fetchRows());
-        assertThat(fetchReads().getLast().ttlMillis()).isEqualTo(StoredEntity.NEVER);
+
+        assertPayloadsEqualCompleteRows(Arrays.asList(lookUp.get().collectRows().rows()));
+        assertThat(lookUp.get().getMissCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("K244: each set of retained values is a shape, and a table is emptied when it has 65,535")
+    void manySetsOfOmissionsDoNotEmptyTheCache() {
+        RowTable table = new RowTable(64 << 20);
+        for (int id = 0; id <= RowIndex.MAX_SHAPE_INDEX; id++) {
+            Row row = storedRows[1].withRetainedIndexes(
+                    Map.of(storedRows[1].getLayout(0), BitSet.valueOf(new long[] {id})));
+            table.putEntry(id, 0, new CacheEntry(row, 0, CacheEntry.State.TRACKED, CacheEntry.NO_TTL), 0);
+        }
+
+        assertThat(Arrays.stream(table.findEntries(IDS, new FeedCoverage(1), 0)))
+                .anyMatch(Objects::nonNull);
     }
 
     @Test
