@@ -7,7 +7,7 @@ listed all 40 candidates as `GROUP_NOT_WRITTEN`, although their rows had the val
 
 **Fix.** Retirement no longer affects reads. A fetched row keeps its bytes and layout, and records which of the features that the layout makes nullable have a value. That record is part of the row's
 shape, so it survives the eviction of the values. A projection reads such a feature where the row has it, and `OmittingGroupConverter` throws rather than write a missing value. The record
-depends only on definitions, from the catalog or a leaf's signature. A row with a nullable feature that neither has is fetched again after 27 s.
+depends only on definitions, from the catalog or a leaf's signature. A row with a nullable feature that neither has is [fetched again](k243-unknown-group-hidden-for-27-seconds.md) when that matters.
 
 Other options:
 

@@ -5,9 +5,9 @@ deployed, all 40 candidates were `GROUP_NOT_WRITTEN` for as long as they stayed 
 
 **Cause.** Without the group's definition, the root could not tell an omitting layout from an ordinary one, and the change feed kept the rows current.
 
-**Fix.** A row with a nullable feature that the root does not know is [fetched again after 27 s](k191-retained-values-listed-as-absent.md). Recording the presence of every unknown nullable feature was
+**Fix.** A row with a nullable feature that the root does not know was first fetched again after 27 s, and now [as soon as the root knows it](k243-unknown-group-hidden-for-27-seconds.md). Recording the presence of every unknown nullable feature was
 rejected, since nearly every row would have a shape of its own.
 
 **Test.** `OmissionResolverTest.featureThatOnlyALeafHasAnnouncedIsReadableAndItsRowIsFetchedAgain`.
 
-**Cost.** If the feature is restored and deployed within those 27 s, such a row is still `GROUP_NOT_WRITTEN` until they end. While the root lacks the group, it also reads those rows again after any change.
+**Cost.** That of K243.

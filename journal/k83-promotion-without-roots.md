@@ -12,5 +12,5 @@ command had asked for would be stored, and roots may not write there.
 
 **Tests.** `CanaryCommandsTest.promotionIsRefusedWhileRootDoesNotAnswer` and `failedCanaryIsNotPromotedAfterEveryRootRestarts`.
 
-**Cost.** A cluster without roots needs `--force`. An added root looks like a restarted one, so the canary then needs a `pass` or `--force`. A root that leaves without a successor
-still takes its figures along unnoticed. The report has a new key, which a root sends only on request, because earlier commands refuse unknown keys.
+**Cost.** A cluster without roots needs `--force`. An added root looks like a restarted one, so the canary then needs a `pass` or `--force`. [K241](k241-promotion-after-root-left.md) covers a root that leaves.
+The report has a new key, which a root sends only on request, because earlier commands refuse unknown keys.
