@@ -20,5 +20,4 @@ three of them for an election, with the same limits.
 
 **Cost.** One more private field of Ratis. Replacing a running follower takes two elections, and paused writes for 1.5 to 1.8 s in six runs.
 
-**Limit.** From reading Ratis: its new leader does not commit the joint configuration first. If the old voter was down, the leader is elected again within that
-moment, the other voter is then cut off before it gets an entry, and the old voter returns, there could be two majorities. That takes three faults in one shard.
+**What failed.** This fix let a leader skip the joint configuration, which [lost writes](k261-leader-skips-joint-configuration.md).

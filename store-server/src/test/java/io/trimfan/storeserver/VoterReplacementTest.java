@@ -5,13 +5,24 @@ import static io.trimfan.storeserver.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.store.member.StoreMember;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +58,35 @@ final class VoterReplacementTest {
         assertThat(readRevisions(store.getReplica(otherIds[0]), 1)).containsExactly(1L);
         store.awaitStatus(4, NodeStatus::voting);
         store.awaitStatus(oldId, status -> status.writable() && status.role() == RaftRole.LISTENER);
+        store.stopNodes(otherIds[1]);
+        assertJointConfigurationPrecedesFinalOneInItsTerm(otherIds[1], oldId);
+    }
+
+    /** Otherwise the new voters could commit entries while a majority of the old ones elects another leader. */
+    private void assertJointConfigurationPrecedesFinalOneInItsTerm(int nodeId, int oldId) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        for (Path file : store.listFiles(nodeId, "log_.*")) {
+            LogSegment.readSegmentFile(
+                    file.toFile(),
+                    LogSegmentPath.matchLogSegment(file).getStartEnd(),
+                    SizeInBytes.valueOf("16MB"),
+                    CorruptionPolicy.EXCEPTION,
+                    null,
+                    entries::add);
+        }
+        entries.removeIf(entry -> !entry.hasConfigurationEntry());
+        entries.sort(Comparator.comparingLong(LogEntryProto::getIndex));
+        ByteString oldPeerId = ByteString.copyFromUtf8(Integer.toString(oldId));
+        int finalIndex = Iterables.indexOf(
+                entries,
+                entry -> Stream.concat(
+                                entry.getConfigurationEntry().getPeersList().stream(),
+                                entry.getConfigurationEntry().getOldPeersList().stream())
+                        .noneMatch(peer -> peer.getId().equals(oldPeerId)));
+        LogEntryProto previous = entries.get(finalIndex - 1);
+
+        assertThat(previous.getConfigurationEntry().getOldPeersList()).isNotEmpty();
+        assertThat(previous.getTerm()).isEqualTo(entries.get(finalIndex).getTerm());
     }
 
     @Test

@@ -30,6 +30,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -224,8 +225,8 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
     }
 
     /**
-     * Stops sending to former members, which could not join again otherwise. A leader that is elected in a joint configuration
-     * leaves it without doing so.
+     * Stops sending to former members, which could not join again otherwise. A leader that is elected while a listener
+     * is being removed does not.
      */
     void removeFormerMembers() {
         for (LogAppender appender : appendersByNodeId.values()) {
@@ -251,6 +252,13 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        RaftConfiguration configuration = server.getRaftConf();
+        // A leader creates its first appender before its first entry.
+        if (!configuration.getCurrentPeers().containsAll(configuration.getPreviousPeers())
+                && appendersByNodeId.values().stream()
+                        .noneMatch(other -> other.getLeaderState().equals(state))) {
+            RatisInternals.startInJointConfiguration(state, server.getRaftLog(), configuration.getPreviousPeers());
+        }
         LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
         LogAppender previous = appendersByNodeId.put(ShardPeers.toNodeId(follower.getId()), appender);
         if (previous != null && previous.getLeaderState().equals(state)) {

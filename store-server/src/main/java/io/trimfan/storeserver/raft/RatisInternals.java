@@ -1,14 +1,18 @@
 package io.trimfan.storeserver.raft;
 
+import com.google.common.reflect.Reflection;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.Collection;
 import java.util.Collections;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
 
@@ -49,14 +53,51 @@ final class RatisInternals {
                 configuration.getCurrentPeers(), configuration.getPreviousPeers(RaftPeerRole.LISTENER))) {
             return;
         }
+        setOldVoters(configuration, configuration.getPreviousPeers());
+    }
+
+    /**
+     * Makes the first entry of a leader that has not started yet a joint configuration with {@code oldVoters}. Ratis would append the
+     * final one, which lets the new voters commit while a majority of the old ones knows nothing of the change.
+     */
+    static void startInJointConfiguration(LeaderState leader, RaftLog log, Collection<RaftPeer> oldVoters) {
+        setField(leader, "raftLog", Reflection.newProxy(RaftLog.class, (_, method, arguments) -> {
+            if (method.getName().equals("append")
+                    && arguments.length == 2
+                    && arguments[1] instanceof RaftConfiguration firstEntry) {
+                setOldVoters(firstEntry, oldVoters);
+                setField(leader, "raftLog", log);
+                return log.append((Long) arguments[0], firstEntry);
+            }
+            try {
+                return method.invoke(log, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+            }
+        }));
+    }
+
+    private static void setOldVoters(RaftConfiguration configuration, Collection<RaftPeer> voters) {
         try {
-            Field field = configuration.getClass().getDeclaredField("oldConf");
-            Constructor<?> constructor = field.getType().getDeclaredConstructor(Iterable.class);
-            field.setAccessible(true);
+            Constructor<?> constructor = configuration
+                    .getClass()
+                    .getDeclaredField("oldConf")
+                    .getType()
+                    .getDeclaredConstructor(Iterable.class);
             constructor.setAccessible(true);
-            field.set(configuration, constructor.newInstance(configuration.getPreviousPeers()));
+            setField(configuration, "oldConf", constructor.newInstance(voters));
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("cannot set the field oldConf of " + configuration.getClass(), e);
+            throw new LinkageError("cannot create the field oldConf of " + configuration.getClass(), e);
+        }
+    }
+
+    private static void setField(Object target, String name, Object value) {
+        try {
+            Field field = target.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            field.set(target, value);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot set the field " + name + " of " + target.getClass(), e);
         }
     }
 
