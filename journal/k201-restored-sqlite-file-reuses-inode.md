@@ -11,5 +11,4 @@
 
 **Test.** `WalOwnerTest.databaseThatIsDeletedAndRestoredIsRefused`.
 
-**Cost.** A file system without creation times gets no protection once the log has grown. Nor does a log that only earlier builds have
-opened.
+**Cost.** None, but it needs [creation times](k252-sqlite-without-creation-times.md).

@@ -86,7 +86,8 @@ final class CategoryCodeCheck implements VersionCheck {
                 "feature '%s' holds category codes, and code %d is '%.100s' in version '%s' of model '%s' but '%.100s' in"
                         + " version '%s' of model '%s', which is live or a rollback target. Store the categories in a"
                         + " string feature, or retrain with new categories at the end of the list. If these are the categories"
-                        + " of a LightGBM column that no tree reads, add it to the catalog as a string feature. To accept wrong"
+                        + " of a LightGBM column that no tree reads, add it to the catalog as a string feature, or name it"
+                        + " in --category-columns at publication. To accept wrong"
                         + " scores from one of the two, pass --allow-category-mismatch=%s",
                 column,
                 code,

@@ -22,14 +22,15 @@ final class NameAge {
     private static final String TIME_OF_DAY =
             "([-_ T.](([01]\\d|2[0-3])(([-_:.]?[0-5]\\d){1,2}(\\d{3}){0,3})?|\\d([-_:.][0-5]\\d){0,2}))?";
     private static final Pattern UTC_OFFSET =
-            Pattern.compile("\\+\\d\\d(:?\\d\\d)?|(?<=(:\\d\\d|T\\d{4,6})(\\.\\d{1,9})?)-\\d\\d(:?\\d\\d)?");
-    private static final Pattern TWELVE_HOUR_CLOCK = Pattern.compile("(?i)\\d\\h?[ap]m(?![a-z])");
+            Pattern.compile("\\+\\d\\d(:?\\d\\d)?|(?<=(:\\d\\d|T\\d{4,6})(\\.\\d{1,9})?)-\\d\\d(:?\\d\\d)?"
+                    + "|(?<=\\d |T\\d\\d-\\d\\d(-\\d\\d)?)-\\d\\d:?\\d\\d(?!\\d)");
+    private static final Pattern TWELVE_HOUR_CLOCK = Pattern.compile("(?i)\\d[\\h_.-]?[ap]\\.?m(?![a-z])");
     private static final Pattern MONTH_NAME =
             Pattern.compile("(?i)(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec).*");
 
     /** Log rotation gives the older file the higher number. */
-    private static final Pattern ROTATED_NAME =
-            Pattern.compile("(?i)\\.(csv|tsv|jsonl?|ndjson|txt|log|parquet|gz|zst)\\.\\d+(\\.\\D+)?$");
+    private static final Pattern ROTATED_NAME = Pattern.compile(
+            "(?i)\\.(csv|tsv|jsonl?|ndjson|txt|log|parquet|gz|zst)\\.\\d+(\\.\\D+)?$|\\.[a-z]+\\.\\d+(\\.gz|\\.zst)?$");
 
     /** A year, optionally with the finer units, or a Unix time. In {@code top2000-01-02-27}, the year is 27. */
     private static final Pattern TIMESTAMP = Pattern.compile("(?<!\\d)((19|20)\\d\\d("
@@ -77,7 +78,7 @@ final class NameAge {
         if ((PartitionValue.parse(name) != null && findUnit(name).isEmpty())
                 || !hasSamePattern(name, otherName)
                 || compareFirstDifference(name, otherName) >= 0
-                || mayUtcOffsetsReverseOrder(name, otherName)
+                || mayUtcOffsetsReverseOrder(String.join("/", remainder), String.join("/", otherRemainder))
                 || hasDescendingTimestamp(
                         String.join("/", remainder), String.join("/", otherRemainder), FULL_DATE_LENGTH)) {
             return false;
@@ -87,10 +88,11 @@ final class NameAge {
         int numberIndex = findMismatch(numbers, otherNumbers);
         String number = numbers.get(numberIndex);
         String otherNumber = otherNumbers.get(numberIndex);
+        if (otherNumber.startsWith("12") && TWELVE_HOUR_CLOCK.matcher(name).find()) {
+            return false;
+        }
         if (isInTimestamp(name, numberIndex) && isInTimestamp(otherName, numberIndex)) {
-            return (number.length() == otherNumber.length() || otherNumber.length() <= 2)
-                    && !(otherNumber.startsWith("12")
-                            && TWELVE_HOUR_CLOCK.matcher(name).find());
+            return number.length() == otherNumber.length() || otherNumber.length() <= 2;
         }
         // No later number may outweigh a sequence number, as the month does in 31-01-27.
         return SEQUENCE_NUMBER.matcher(number).matches()
@@ -123,11 +125,13 @@ final class NameAge {
 
     private static boolean mayWrapAround(List<String> parentNames, String name, int number, int otherNumber) {
         // Days that are half a month apart are as close across the end of a month as within one.
-        boolean areDistantDays = findUnit(name).equals("day") && otherNumber <= 31 && otherNumber - number >= 14;
+        boolean areDistantDays = List.of("date", "dt", "ds", "day").contains(findUnit(name))
+                && otherNumber <= 31
+                && otherNumber - number >= 14;
         return (areDistantDays || CYCLIC_UNITS.contains(findUnit(name)))
                 && !TIMESTAMP.matcher(name).find()
                 && parentNames.stream()
-                        .noneMatch(parent -> !findUnit(parent).isEmpty()
+                        .noneMatch(parent -> TIME_UNITS.contains(findUnit(parent))
                                 || TIMESTAMP.matcher(parent).find());
     }
 

@@ -158,13 +158,20 @@ final class PandasCategories {
         CategoryAssignments assignments =
                 new CategoryAssignments(lists, columns, catalog, Set.of(), /* storesCodes= */ true);
 
+        BitSet[] typedColumns = assignments.findPossibleColumns(isPlausible);
+        // Publication does not check the types of unread columns, so training may have had others. They only keep a
+        // list from
+        // a numeric column, which is most likely a count.
+        columns.stream()
+                .filter(column -> !readColumns.contains(column.index()))
+                .forEach(column -> assignments.setStringColumn(column.index(), false));
         BitSet[] possibleColumns = assignments.findPossibleColumns(isPlausible);
-        if (!lists.isEmpty() && possibleColumns[0].isEmpty()) {
-            // Publication does not check the types of unread columns, so training may have had others.
-            columns.stream()
-                    .filter(column -> !readColumns.contains(column.index()))
-                    .forEach(column -> assignments.setStringColumn(column.index(), false));
-            possibleColumns = assignments.findPossibleColumns(isPlausible);
+        for (int i = 0; i < lists.size() && !typedColumns[i].isEmpty(); i++) {
+            for (LightGbmColumn column : columns) {
+                if (column.kind() != Kind.CATEGORICAL) {
+                    possibleColumns[i].set(column.index(), typedColumns[i].get(column.index()));
+                }
+            }
         }
         ImmutableSetMultimap.Builder<String, List<String>> listsByName = ImmutableSetMultimap.builder();
         for (int i = 0; i < lists.size(); i++) {

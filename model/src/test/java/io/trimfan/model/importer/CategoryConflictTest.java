@@ -103,9 +103,12 @@ class CategoryConflictTest {
                 .isNotNull();
     }
 
-    @Test
-    void unreadCategoricalColumnHidesNoConflict() {
-        Catalog catalog = Catalog.of(List.of(Feature.of("media", Scope.CANDIDATE, ValueType.INT32)));
+    @ParameterizedTest
+    @ValueSource(strings = {"title", "promoted"})
+    void unreadCategoricalColumnHidesNoConflict(String stringFeatureName) {
+        Catalog catalog = Catalog.of(List.of(
+                Feature.of("media", Scope.CANDIDATE, ValueType.INT32),
+                Feature.of(stringFeatureName, Scope.CANDIDATE, ValueType.STRING)));
         String model =
                 "tree\nfeature_names=media promoted\nfeature_infos=%s -1:0:1\nend of trees\npandas_categorical:[[%s]]\n";
         StringCategories original = readModel(model.formatted("-1:0:1", "'photo','video'"), catalog);

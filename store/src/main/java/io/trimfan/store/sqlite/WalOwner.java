@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
@@ -20,12 +21,14 @@ final class WalOwner {
         deleteStaleRecord(file);
         try {
             String record = Files.readString(getRecordFile(file));
-            if (record.startsWith(identifyFile(getWalFile(file)) + " ")
-                    && (Files.notExists(file) || !record.equals(createRecord(file)))) {
+            boolean hasTimes = record.contains("@");
+            if (record.startsWith(identifyFile(getWalFile(file), hasTimes) + " ")
+                    && (Files.notExists(file) || !record.equals(createRecord(file, hasTimes)))) {
                 throw new IOException(
                         ("%1$s-wal is the log of a database that has been moved, deleted or replaced. Stop the processes that use"
                                         + " the store. Then put that database back, or delete %1$s-wal and %1$s-shm"
-                                        + " to discard its last writes")
+                                        + " to discard its last writes. If the file is an exact copy of that database, as after a move"
+                                        + " to another volume and back, delete only %1$s-wal-owner")
                                 .formatted(file.toFile().getCanonicalPath()));
             }
         } catch (NoSuchFileException _) {
@@ -38,9 +41,9 @@ final class WalOwner {
         if (Files.notExists(getWalFile(file)) || !isDirectoryWritable(file)) {
             return;
         }
-        String record = createRecord(file);
         try {
-            if (Files.readString(getRecordFile(file)).equals(record)) {
+            String record = Files.readString(getRecordFile(file));
+            if (record.equals(createRecord(file, record.contains("@")))) {
                 return;
             }
             // It may belong to another user.
@@ -48,7 +51,11 @@ final class WalOwner {
         } catch (NoSuchFileException _) {
             // This is the log's first process.
         }
-        Files.writeString(getRecordFile(file), record);
+        // Without creation times, Java reports the modification time instead.
+        Files.setLastModifiedTime(Files.writeString(getRecordFile(file), ""), FileTime.fromMillis(0));
+        boolean hasTimes =
+                !Files.getAttribute(getRecordFile(file), "creationTime").equals(FileTime.fromMillis(0));
+        Files.writeString(getRecordFile(file), createRecord(file, hasTimes));
         // Every user of the database must be able to read it, whatever this process's umask and user are.
         Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
         permissions.addAll(PosixFilePermissions.fromString("r--r--r--"));
@@ -66,13 +73,13 @@ final class WalOwner {
         return Files.isWritable(file.toRealPath().resolveSibling("."));
     }
 
-    private static String createRecord(Path file) throws IOException {
-        return identifyFile(getWalFile(file)) + " " + identifyFile(file);
+    private static String createRecord(Path file, boolean hasTimes) throws IOException {
+        return identifyFile(getWalFile(file), hasTimes) + " " + identifyFile(file, hasTimes);
     }
 
     /** Inode numbers are reused, and the device number of a file key can change with each mount. */
-    private static String identifyFile(Path path) throws IOException {
-        return Files.getAttribute(path, "unix:ino") + "@" + Files.getAttribute(path, "creationTime");
+    private static String identifyFile(Path path, boolean hasTime) throws IOException {
+        return Files.getAttribute(path, "unix:ino") + (hasTime ? "@" + Files.getAttribute(path, "creationTime") : "");
     }
 
     private static Path getWalFile(Path file) throws IOException {

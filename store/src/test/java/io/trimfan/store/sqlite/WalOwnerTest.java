@@ -60,6 +60,29 @@ class WalOwnerTest {
         assertThat(Files.getPosixFilePermissions(recordFile)).isEqualTo(Files.getPosixFilePermissions(file));
     }
 
+    @Test
+    void recordWithoutCreationTimesComparesInodeNumbers() throws IOException {
+        Files.writeString(
+                file.resolveSibling("live.db-wal-owner"),
+                Files.getAttribute(walFile, "unix:ino") + " " + Files.getAttribute(file, "unix:ino"));
+        WalOwner.checkOwner(file);
+
+        Files.move(Files.copy(file, file.resolveSibling("copy")), file, REPLACE_EXISTING);
+
+        assertThatThrownBy(() -> WalOwner.checkOwner(file)).hasMessageContaining("live.db-wal is the log of");
+    }
+
+    @Test
+    void refusalSaysHowToKeepTheLogOfACopiedDatabase() throws IOException {
+        Files.move(Files.copy(file, file.resolveSibling("copy")), file, REPLACE_EXISTING);
+        Path recordFile = file.toRealPath().resolveSibling("live.db-wal-owner");
+        assertThatThrownBy(() -> WalOwner.checkOwner(file)).hasMessageContaining("delete only " + recordFile);
+
+        Files.delete(recordFile);
+
+        assertThatNoException().isThrownBy(() -> WalOwner.checkOwner(file));
+    }
+
     private static void recreateFile(Path path) throws IOException {
         byte[] content = Files.readAllBytes(path);
         Object creationTime = Files.getAttribute(path, "creationTime");
