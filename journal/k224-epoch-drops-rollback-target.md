@@ -1,17 +1,15 @@
-# K224: a new epoch made a leaf without the registry drop its rollback target
+# K224: a new epoch makes a leaf without the registry drop its rollback target (open)
 
 **Found by** an independent tester (a model) of the operator's tools. After `admin force-quorum`, a cut-off leaf got the rollback from a
 root, but could not load the version.
 
-**Cause.** In a new epoch a version's name may have other content, so the leaf dropped its versions before it had fetched them again.
+**Cause.** In a new epoch a version's name may have other content, so the leaf drops its versions before it has fetched them again.
 
-**Fix.** It sets them aside. It uses one only if fetching fails because the registry is unavailable, and replaces it when the registry
-returns.
+**Fix.** None. It needs each version's digest in the deployment, which is a new record and protocol version.
 
-**Rejected.** Using the old versions until the new ones have loaded, which would serve old content although the registry is reachable.
+**What failed.** Keeping the old versions for when the registry is unavailable passed the tester's script, but [gave wrong
+scores](k242-lost-version-under-reused-name.md). It is undone.
 
-**Test.** `NewEpochTest`.
+**Test.** `NewEpochTest.leafWithoutTheRegistryRollsBackAndLoadsTheVersionAgainLater`, which is expected to fail.
 
-**Cost.** During the reload the heap holds the old standby version too, unless that makes the load fail. If the lost changes included a
-publication, and the name was published again with other content, a leaf without the registry serves the old content, as it already did for
-its active version.
+**Cost.** None.

@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +27,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArraySet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,9 +53,6 @@ public final class ModelManager {
     private final ModelLoader loader;
     private final Set<Runnable> listeners = new CopyOnWriteArraySet<>();
     private final Map<ModelVersion, LoadedModel> loadedModels = new LinkedHashMap<>();
-    /** Loaded before the current epoch, and used only if the registry cannot be asked for their names' present content. */
-    private final Map<ModelVersion, LoadedModel> previousEpochModels = new HashMap<>();
-
     private final Set<ModelVersion> pendingLoads = new HashSet<>();
     private final Map<ModelVersion, LoadError> loadErrors = new LinkedHashMap<>();
     private final Deque<LoadedModel> drainingModels = new ArrayDeque<>();
@@ -148,8 +143,6 @@ public final class ModelManager {
     private void followDeployment(Deployment deployment) {
         if (deployment.revision().epoch() != epoch) {
             // A registry that lost changes may have given a version's name to another artifact.
-            previousEpochModels.putAll(loadedModels);
-            previousEpochModels.keySet().retainAll(listRollbackTargets(deployment));
             epoch = deployment.revision().epoch();
             loadedModels.clear();
             releaseCount++;
@@ -182,22 +175,6 @@ public final class ModelManager {
         }
     }
 
-    /**
-     * Returns the versions to which the ending epoch could roll back, or none if {@code next} shows that changes were lost. A canary is
-     * left out, because the latest publication is the likeliest to be lost and repeated.
-     */
-    private List<ModelVersion> listRollbackTargets(Deployment next) {
-        Deployment last = state.desiredState().deployment();
-        if (last == null
-                || last.revision().epoch() != epoch
-                || next.revision().number() < last.revision().number()) {
-            return List.of();
-        }
-        return Stream.concat(Stream.of(last.stableVersion()), last.previousVersions().stream())
-                .map(version -> new ModelVersion(last.model(), version))
-                .toList();
-    }
-
     /** Loads the latest earlier version that fits, which the leaf kept serving until its restart, and activates it. */
     private void servePreviousVersion(Deployment deployment, List<ModelVersion> failedVersions) {
         List<ModelVersion> required = new ArrayList<>(failedVersions);
@@ -223,9 +200,6 @@ public final class ModelManager {
                 .removeIf(model -> !required.contains(model.getName()) && !model.equals(activeModel))) {
             releaseCount++;
         }
-        List.copyOf(previousEpochModels.keySet()).stream()
-                .filter(name -> !required.contains(name))
-                .forEach(this::releasePreviousEpochModel);
         loadErrors.keySet().retainAll(required);
         for (ModelVersion name : required) {
             if (!loadedModels.containsKey(name) && pendingLoads.add(name)) {
@@ -244,7 +218,6 @@ public final class ModelManager {
                         loadErrors.remove(name);
                         if (loadEpoch == epoch) {
                             loadedModels.put(name, model);
-                            releasePreviousEpochModel(name);
                         }
                     } else {
                         recordFailure(
@@ -262,22 +235,6 @@ public final class ModelManager {
                 cause instanceof TrimfanException failure && failure.getCode() == Code.RESOURCE_EXHAUSTED);
         if (!error.equals(loadErrors.put(name, error))) {
             logger.warn("{}", error.message());
-        }
-        LoadedModel previousModel = previousEpochModels.get(name);
-        if (previousModel != null
-                && cause instanceof TrimfanException failure
-                && failure.getCode() == Code.UNAVAILABLE) {
-            loadedModels.put(name, previousModel);
-        } else {
-            releasePreviousEpochModel(name);
-        }
-    }
-
-    private void releasePreviousEpochModel(ModelVersion name) {
-        LoadedModel model = previousEpochModels.remove(name);
-        if (model != null) {
-            loadedModels.remove(name, model);
-            releaseCount++;
         }
     }
 

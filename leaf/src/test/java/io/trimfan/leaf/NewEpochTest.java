@@ -37,6 +37,7 @@ class NewEpochTest {
     }
 
     @Test
+    @ExpectedToFail("K224: a leaf drops its rollback target in a new epoch, since a deployment has no digests")
     void leafWithoutTheRegistryRollsBackAndLoadsTheVersionAgainLater() {
         registry = createFailingRegistry(Code.UNAVAILABLE);
         rollBackInNewEpoch();
@@ -88,7 +89,6 @@ class NewEpochTest {
     }
 
     @Test
-    @ExpectedToFail("K242: a deployment names its versions without a digest")
     void lostVersionIsNotUsedAfterAsManyChangesWereRepeated() {
         registry = createFailingRegistry(Code.UNAVAILABLE);
 
