@@ -208,4 +208,12 @@ class CatalogInferrerTest {
                         Feature.of("ctr", CANDIDATE, ValueType.FLOAT32),
                         Feature.of("caption", CANDIDATE, ValueType.STRING));
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"inf", "unknown"})
+    void columnOfDecimalCommasAndWordsHasANote(String word) throws IOException {
+        Draft draft = inferAndLoad(load.writeText("rows", "id;age;ratio\n1;1;0,5\n2;2;%s\n".formatted(word)));
+
+        assertThat(draft.notes()).singleElement().asString().contains("'ratio'");
+    }
 }

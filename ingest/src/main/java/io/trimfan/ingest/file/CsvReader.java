@@ -276,7 +276,8 @@ final class CsvReader implements FeatureFileReader {
         } else if (NullTexts.CSV.contains(text)) {
             sink.setNull(slots[index]);
         } else if (textColumns.get(index)) {
-            sink.setText(slots[index], text);
+            // The draft notes the numbers in a column of words, whichever decimal mark they have.
+            sink.setText(slots[index], ARRAY_CHARACTERS.matchesAllOf(text) ? text.replace(',', '.') : text);
         } else if (isArray(text)) {
             // JSON writes [1, 2], NumPy [1 2] and PostgreSQL {1,2}.
             Splitter splitter = text.contains(",") ? COMMA_SPLITTER : WHITESPACE_SPLITTER;
