@@ -20,6 +20,7 @@ final class QuorumProbe {
 
     private enum Status {
         UNRESPONSIVE,
+        DOWN,
         NOT_SERVING,
         /** Also any outcome that does not show the contrary, such as an ensemble that refuses the command. */
         MAY_SERVE
@@ -38,10 +39,12 @@ final class QuorumProbe {
                         .toList();
     }
 
-    /** Whether most members are unresponsive and the others do not serve. Blocks until the probe has ended. */
+    /** Whether most members are unresponsive or down, not all of those are down, and the others do not serve. Blocks until the probe has ended. */
     boolean isQuorumUnresponsive() {
         List<Status> results = statuses.stream().map(CompletableFuture::join).toList();
-        return 2 * Collections.frequency(results, Status.UNRESPONSIVE) > results.size()
+        int unresponsiveCount = Collections.frequency(results, Status.UNRESPONSIVE);
+        return unresponsiveCount > 0
+                && 2 * (unresponsiveCount + Collections.frequency(results, Status.DOWN)) > results.size()
                 && !results.contains(Status.MAY_SERVE);
     }
 
@@ -54,7 +57,7 @@ final class QuorumProbe {
             if (e.getCause() instanceof SocketTimeoutException) {
                 return Status.UNRESPONSIVE;
             }
-            return e instanceof ConnectException ? Status.NOT_SERVING : Status.MAY_SERVE;
+            return e instanceof ConnectException ? Status.DOWN : Status.MAY_SERVE;
         }
     }
 }
