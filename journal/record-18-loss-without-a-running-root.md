@@ -25,4 +25,4 @@ conflicting transactions per second, and its outage would stop all writes.
 loaded again needs `accept-store-restore`, as it already did under running roots. A holder of the node token can forge a report, which stops the store until that command.
 
 **Open.** A loss of only unreported writes: those of the last 0.25 s before every root is killed, of a registry outage that no root outlives, or of a command
-without a registry while no root runs. Such commands, `features backup` included, also notice a loss only after a root or load has.
+without a registry while no root runs. A command that cannot [read the record](k262-commands-ignore-commit-record.md) notices a loss only after another process has.

@@ -7,6 +7,7 @@ import io.trimfan.registry.storage.RegistrySession;
 import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.CommitTracker.Position;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -38,9 +39,15 @@ public final class CommitWitness implements AutoCloseable {
 
     /** Blocks until the store has been compared with the registry's report. Throws if the registry cannot be read. */
     public static CommitWitness start(RegistrySession session, CommitTracker tracker) {
-        session.runOperation(znodes -> CommitReports.findReport(znodes, tracker.getStoreName()))
-                .ifPresent(report -> tracker.requirePosition(new Position(report.epoch(), report.commitCount())));
+        findRecordedPosition(session, tracker.getStoreName()).ifPresent(tracker::requirePosition);
+        tracker.enableSweeps();
         return new CommitWitness(session, tracker);
+    }
+
+    /** Blocks. Throws if the registry cannot be read. */
+    public static Optional<Position> findRecordedPosition(RegistrySession session, String storeName) {
+        return session.runOperation(znodes -> CommitReports.findReport(znodes, storeName))
+                .map(report -> new Position(report.epoch(), report.commitCount()));
     }
 
     private void runReports() {

@@ -58,6 +58,10 @@ public abstract class FeatureStoreContract {
     void openStore() throws Exception {
         uri = createStore();
         store = FeatureStore.open(uri);
+        var tracker = store.findCommitTracker();
+        if (tracker != null) {
+            tracker.enableSweeps();
+        }
     }
 
     @AfterEach

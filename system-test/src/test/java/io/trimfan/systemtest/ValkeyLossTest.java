@@ -51,6 +51,17 @@ class ValkeyLossTest {
         assertThat(loadLikes(3).exitCode()).isZero();
         Path backup = directory.resolve("features-backup");
         cluster.runCommand("features", "backup", backup);
+        // Each command gets a disk without the note that the previous one left.
+        for (Object[] arguments : new Object[][] {
+            {"admin", "store-status"},
+            {"features", "get", 1, "--scope=candidate"},
+            {"features", "delete", 1, "--scope=candidate"},
+            {"features", "backup", directory.resolve("stale-backup")},
+            {"features", "copy", "--from", valkey.getUri(), "--to", "sqlite:" + directory.resolve("copy.db")}
+        }) {
+            valkey.restartWithData(acceptedData);
+            assertThat(cluster.tryCommand(arguments).toString()).contains("lacks acknowledged writes");
+        }
         valkey.restartWithData(acceptedData);
         assertThat(loadLikes(4).toString()).contains("lacks acknowledged writes");
 

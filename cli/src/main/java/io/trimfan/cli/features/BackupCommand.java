@@ -23,6 +23,7 @@ final class BackupCommand implements Runnable {
 
     @Override
     public void run() {
+        store.compareWithRegistry();
         EntityCounts counts = StoreTransfer.createBackup(store.getUri(), directory, store.loadCredentials());
         output.printResult(counts, () -> output.printLine("Saved and verified %s.", counts));
     }

@@ -55,6 +55,7 @@ final class CopyCommand implements Runnable {
         Credentials targetCredentials = cluster.loadStoreCredentials(targetUri, targetCredentialsFile);
         String source = cluster.withholdStorePassword(sourceUri);
         String target = cluster.withholdStorePassword(targetUri);
+        cluster.compareStoreWithRegistry(source);
         EntityCounts counts = keepsSourceWritable
                 ? StoreTransfer.copyStores(List.of(source), sourceCredentials, target, targetCredentials)
                 : StoreMove.moveStore(source, sourceCredentials, target, targetCredentials);

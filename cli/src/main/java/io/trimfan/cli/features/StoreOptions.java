@@ -33,6 +33,7 @@ final class StoreOptions {
     }
 
     FeatureStore openExistingStore() {
+        store.compareWithRegistry();
         return FeatureStore.open(StoreUri.checkExists(store.getUri()), store.loadCredentials());
     }
 

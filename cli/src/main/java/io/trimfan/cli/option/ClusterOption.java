@@ -4,10 +4,17 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
+import io.trimfan.root.CommitWitness;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.CommitTracker.Position;
 import io.trimfan.store.backend.StoreUri;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The mixin through which a command finds its cluster. */
 public final class ClusterOption {
@@ -17,6 +24,9 @@ public final class ClusterOption {
             defaultValue = "${env:TRIMFAN_CLUSTER}",
             description = "The cluster's cluster.yaml. Default: the environment variable TRIMFAN_CLUSTER.")
     private @Nullable Path file;
+
+    @Spec
+    private CommandSpec command;
 
     public boolean isSelected() {
         return file != null;
@@ -57,6 +67,35 @@ public final class ClusterOption {
         return file == null
                 ? storeUri
                 : StoreUri.withholdPassword(storeUri, readClusterFile().featureStore());
+    }
+
+    /**
+     * If {@code storeUri} is the cluster's Valkey or Redis server and lacks the commit that the registry has recorded, notes
+     * that in the server, which every later connection then finds regressed.
+     */
+    public void compareStoreWithRegistry(String storeUri) {
+        String storeName = file == null ? null : StoreUri.findTrackedStoreName(storeUri);
+        if (storeName != null
+                && storeName.equals(
+                        StoreUri.findTrackedStoreName(readClusterFile().featureStore()))) {
+            findRecordedPosition(storeName).ifPresent(position -> {
+                try (FeatureStore store = FeatureStore.open(storeUri)) {
+                    Objects.requireNonNull(store.findCommitTracker()).requirePosition(position);
+                }
+            });
+        }
+    }
+
+    /** An operator must be able to inspect and back up the store while the registry is down. */
+    private Optional<Position> findRecordedPosition(String storeName) {
+        try (RegistryClient client = connectRegistry()) {
+            return CommitWitness.findRecordedPosition(client.getSession(), storeName);
+        } catch (TrimfanException e) {
+            command.commandLine()
+                    .getErr()
+                    .println("Warning: cannot check the feature store for lost writes: " + e.getMessage());
+            return Optional.empty();
+        }
     }
 
     public RegistryClient connectRegistry() {

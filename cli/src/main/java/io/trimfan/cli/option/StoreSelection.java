@@ -25,6 +25,11 @@ public final class StoreSelection {
         return cluster.loadStoreCredentials(getUri(), credentialsFile);
     }
 
+    /** See {@link ClusterOption#compareStoreWithRegistry}. */
+    public void compareWithRegistry() {
+        cluster.compareStoreWithRegistry(getUri());
+    }
+
     public String getUri() {
         return storeUri != null ? cluster.withholdStorePassword(storeUri) : cluster.readStoreUri();
     }

@@ -17,6 +17,7 @@ public final class ResumeWritesCommand implements Runnable {
 
     @Override
     public void run() {
+        store.compareWithRegistry();
         boolean resumed = FeatureStore.setFenced(store.getUri(), store.loadCredentials(), false);
         output.printResult(
                 Map.of("resumed", resumed),

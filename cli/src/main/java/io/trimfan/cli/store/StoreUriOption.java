@@ -22,6 +22,7 @@ final class StoreUriOption {
 
     /** For a Valkey or Redis server. */
     StoreAdmin openAdmin() {
+        store.compareWithRegistry();
         return StoreAdmin.open(store.getUri());
     }
 }

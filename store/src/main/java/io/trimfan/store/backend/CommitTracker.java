@@ -28,4 +28,10 @@ public interface CommitTracker {
 
     /** Makes the server regressed if it lacks {@code position}. Blocks until no earlier proof of the server is in use. */
     void requirePosition(Position position);
+
+    /**
+     * Starts removing expired rows. Call it only after the recorded position is required: on a server that has lost writes,
+     * a sweep would commit in a new epoch, which the intact disk would then seem to have lost.
+     */
+    void enableSweeps();
 }

@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a writer also remove what has expired, for a store that has no process of its own to do so. Every client sweeps,
+ * Makes a writer also remove what has expired, for a store that has no process of its own to do so. Many clients sweep,
  * which is safe because an expiry changes nothing the second time.
  */
 public final class ExpirySweeper implements ChangeWriter {

@@ -71,6 +71,11 @@ public sealed interface StoreUri {
         private static final Pattern SYNTAX = Pattern.compile("(?:valkey|redis)(?<tls>s)?://(?:(?<user>[^@/?]*)@)?"
                 + "(?<addresses>[^@/?]+)(?:/(?<database>\\d{1,5})?)?(?:\\?(?<query>[^@]*))?");
 
+        /** See {@link CommitTracker#getStoreName}. */
+        public String getStoreName() {
+            return addresses.getFirst() + "/" + database;
+        }
+
         private static Valkey parse(Matcher parts) {
             String username = Strings.emptyToNull(parts.group("user"));
             if (username != null && username.contains(":")) {
@@ -193,6 +198,13 @@ public sealed interface StoreUri {
                         && !owner.addresses().containsAll(store.addresses())
                 ? uri + (uri.contains("?") ? "&" : "?") + "password_file="
                 : uri;
+    }
+
+    /** Returns the {@link CommitTracker#getStoreName} of the store at {@code uri}, or null if it has no tracker. */
+    static @Nullable String findTrackedStoreName(String uri) {
+        return Valkey.SYNTAX.matcher(uri).matches() && parse(uri) instanceof Valkey store && !store.rebuildable()
+                ? store.getStoreName()
+                : null;
     }
 
     /** Returns {@code uri}, unless it names a SQLite file that opening would create. */

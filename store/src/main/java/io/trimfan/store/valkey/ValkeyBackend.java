@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +59,15 @@ public final class ValkeyBackend implements StoreBackend {
     /** Separate from rowHedges, because every fetch that needs a layout waits for the same read. */
     private final ReadLimiter layoutHedges = new ReadLimiter(MAX_PENDING_HEDGES);
 
+    /** See {@link CommitTracker#enableSweeps}. */
+    private final AtomicBoolean sweepsEnabled;
+
     private volatile long serverClockOffsetMillis;
 
     private ValkeyBackend(ValkeyNode node, StoreUri.Valkey uri) {
         this.node = node;
         feedKind = uri.feedKind();
+        sweepsEnabled = new AtomicBoolean(uri.rebuildable());
         aofSyncer = uri.aofDirectory() == null ? null : new AofSyncer(uri.aofDirectory());
     }
 
@@ -175,6 +180,7 @@ public final class ValkeyBackend implements StoreBackend {
                                         ZRange.byScore(Range.create(0L, recordServerTime(reply)))
                                                 .limit(0, maxCount))))
                 .thenApply(keys -> keys.stream()
+                        .filter(_ -> sweepsEnabled.get())
                         .map(ValkeyKeys::decodeRowKey)
                         .map(key -> EntityChange.ofExpiry(key.scope(), key.id()))
                         .toList());
@@ -206,7 +212,7 @@ public final class ValkeyBackend implements StoreBackend {
 
     @Override
     public @Nullable CommitTracker findCommitTracker() {
-        return node.isRebuildable() ? null : new ValkeyCommitTracker(node, aofSyncer);
+        return node.isRebuildable() ? null : new ValkeyCommitTracker(node, aofSyncer, sweepsEnabled);
     }
 
     @Override

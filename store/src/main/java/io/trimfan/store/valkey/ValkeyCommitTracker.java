@@ -4,13 +4,15 @@ import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static io.trimfan.store.backend.StoreFutures.awaitSuccess;
 
 import io.trimfan.store.backend.CommitTracker;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Exposes the {@link CommitHistory} of a node. */
-record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer) implements CommitTracker {
+record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer, AtomicBoolean sweepsEnabled)
+        implements CommitTracker {
     @Override
     public String getStoreName() {
-        return node.getAddress() + "/" + node.getUri().database();
+        return node.getUri().getStoreName();
     }
 
     @Override
@@ -31,5 +33,10 @@ record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer) imple
         node.getHistory().rememberCommits(position.epoch(), position.commitCount());
         // Without an answer, the last proof expires.
         awaitSuccess(node.getMonitor().requestPoll(), ReadLimiter.TIMEOUT);
+    }
+
+    @Override
+    public void enableSweeps() {
+        sweepsEnabled.set(true);
     }
 }

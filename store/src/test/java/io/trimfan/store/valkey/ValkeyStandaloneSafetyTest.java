@@ -6,6 +6,7 @@ import static io.trimfan.store.FeatureStoreContract.createGroup;
 import static io.trimfan.store.FeatureStoreContract.createWrites;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -398,6 +399,36 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
         reopenStore(primary.getUri());
 
         assertFailure(startFetch(1), Code.UNAVAILABLE, "lacks acknowledged writes");
+    }
+
+    @Test
+    void expiryOnAnOldDiskDoesNotMakeTheIntactDiskRegressed() throws IOException {
+        awaitResult(store.writeRows(
+                CANDIDATE,
+                List.of(FeatureStoreContract.createEvent(
+                        2, EntityEvent.NO_EVENT_TIME, Map.of("tags", 1L), createGroup("tags")))));
+        Path oldData = primary.copyData();
+        long revision = writeRow(1);
+        Path intactData = primary.copyData();
+        var recordedPosition = requireNonNull(store.findCommitTracker()).getLatestPosition();
+        store.close();
+        store = null;
+
+        primary.restartWithData(oldData);
+        reopenStore(primary.getUri());
+        await().atMost(ValkeyServer.TIMEOUT)
+                .during(Duration.ofSeconds(3))
+                .until(() -> primary.runCommand("ZCARD trimfan:expiries:v1").equals(":1"));
+        var tracker = requireNonNull(store.findCommitTracker());
+        tracker.requirePosition(recordedPosition);
+        tracker.enableSweeps();
+        assertRegressed(1);
+        assertThat(tracker.getLatestPosition()).isEqualTo(recordedPosition);
+
+        primary.restartWithData(intactData);
+        waitForRevision(1, revision);
+        await().atMost(ValkeyServer.TIMEOUT)
+                .until(() -> primary.runCommand("ZCARD trimfan:expiries:v1").equals(":0"));
     }
 
     @Test
