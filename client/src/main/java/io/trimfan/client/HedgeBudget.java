@@ -4,17 +4,24 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the hedges of slow requests to a share of the recent requests' bytes. Counting requests would not bound what the leaves
- * receive, because the slow requests are the large ones. Not thread-safe.
+ * Limits the hedges of slow requests. Those of a usual size are counted, with savings for the time in which a root is slow. A larger one
+ * is slow without any fault, so it needs a share of the recent requests' bytes. Not thread-safe.
  */
 final class HedgeBudget {
     private static final double HEDGED_SHARE = 0.04;
 
-    /** Savings decay, so that any 30 s at a steady rate hedge at most 5.3%. With a root's own 3%, that is within 1.1. */
+    /** Saved bytes decay, so that large requests add at most 5.3% in any 30 s at a steady rate. */
     private static final double TIME_CONSTANT_NANOS =
             (double) Duration.ofSeconds(10).toNanos();
 
+    private static final double MAX_USUAL_SIZE_FACTOR = 1.5;
+    private static final int MEAN_SAMPLE_COUNT = 64;
+
+    private final AttemptBudget usualSizeBudget =
+            new AttemptBudget(/* requestsPerAttempt= */ 25, /* initialAttemptCount= */ 64);
     private final LongSupplier clock;
+    private int sampleCount;
+    private double meanBytes;
     private double savedBytes;
     private long updateNanos;
 
@@ -26,15 +33,20 @@ final class HedgeBudget {
     void recordRequest(int byteCount) {
         decaySavings();
         savedBytes += HEDGED_SHARE * byteCount;
+        usualSizeBudget.recordRequest();
+        sampleCount = Math.min(sampleCount + 1, MEAN_SAMPLE_COUNT);
+        meanBytes += (byteCount - meanBytes) / sampleCount;
     }
 
     boolean tryAcquireHedge(int byteCount) {
         decaySavings();
-        if (savedBytes < byteCount) {
-            return false;
+        boolean isAffordable = byteCount <= MAX_USUAL_SIZE_FACTOR * meanBytes
+                ? usualSizeBudget.tryAcquireAttempt()
+                : savedBytes >= byteCount;
+        if (isAffordable) {
+            savedBytes = Math.max(0, savedBytes - byteCount);
         }
-        savedBytes -= byteCount;
-        return true;
+        return isAffordable;
     }
 
     private void decaySavings() {

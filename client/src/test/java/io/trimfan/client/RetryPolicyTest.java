@@ -22,7 +22,7 @@ class RetryPolicyTest {
             policy.recordRequest(SMALL_BYTES);
         }
         assertThat(acquireAll(RetryPolicy.Reason.REFUSED)).isEqualTo(1000);
-        assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(20);
+        assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(64 + 20);
         assertThat(acquireAll(RetryPolicy.Reason.BAD_ANSWER)).isEqualTo(16 + 10);
         assertThat(acquireAll(RetryPolicy.Reason.STALLED)).isEqualTo(256);
         assertThat(acquireAll(RetryPolicy.Reason.UNAVAILABLE)).isZero();
@@ -63,6 +63,18 @@ class RetryPolicyTest {
         }
 
         assertThat((double) hedgedBytes / requestBytes).isBetween(0.02, 0.06);
+    }
+
+    @Test
+    void clientWithFewCallsHedgesOnlyRequestsOfItsUsualSize() {
+        for (int count = 0; count < 100; count++) {
+            nowNanos += 1000 * MILLISECOND;
+            policy.recordRequest(SMALL_BYTES);
+        }
+
+        assertThat(policy.tryAcquireAttempt(RetryPolicy.Reason.SLOW, 8 * SMALL_BYTES))
+                .isFalse();
+        assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(64 + 4);
     }
 
     private long acquireAll(RetryPolicy.Reason reason) {
