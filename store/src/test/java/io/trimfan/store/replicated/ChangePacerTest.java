@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits 20,000 changes to a shard with a simulated clock. */
 class ChangePacerTest {
@@ -27,6 +28,13 @@ class ChangePacerTest {
         assertThat(measureSlices(ChangePacerTest::createUpdate, ROUND_TRIP, Duration.ofNanos(400_000)))
                 .allMatch(duration -> duration.toMillis() < 250);
         assertThat(measureSlices(_ -> EntityChange.ofDeletion(CANDIDATE, 1), ROUND_TRIP, Duration.ofMillis(2)))
+                .allMatch(duration -> duration.toMillis() < 250);
+    }
+
+    @Test
+    @ExpectedToFail("K264: a slice has at least 32 updates, and each rewrites its whole entity")
+    void updatesOfAVeryLargeEntityHoldTheShardBriefly() {
+        assertThat(measureSlices(_ -> createUpdate(1), ROUND_TRIP, Duration.ofMillis(100)))
                 .allMatch(duration -> duration.toMillis() < 250);
     }
 
