@@ -11,6 +11,7 @@ import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.store.member.StoreMember;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Elections around the joint configuration in which listener 4 replaces a voter. */
 final class VoterReplacementTest {
@@ -144,5 +146,23 @@ final class VoterReplacementTest {
         assertThat(store.getStatus(4).selectVoters())
                 .extracting(StoreMember::id)
                 .doesNotContain(oldId);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K281: the old voter has the longest log but cannot be elected, so the vote guards reject the others")
+    void shardRestartsWhenOnlyTheOldVoterHasTheJointConfiguration() throws IOException {
+        int oldId = store.awaitLeader();
+        int[] otherIds = IntStream.of(1, 2, 3).filter(id -> id != oldId).toArray();
+        store.stopNodes(otherIds[0]);
+        store.closePeerPort(otherIds[1]);
+        assertThat(tryStartReplacement(oldId, oldId)).isTrue();
+        store.stopNodes(oldId, otherIds[1], 4);
+
+        store.startNodes(1, 2, 3, 4);
+
+        await("a leader after the restart")
+                .atMost(Duration.ofSeconds(15))
+                .until(() -> store.getStatus(otherIds[0]).writable());
     }
 }
