@@ -41,10 +41,6 @@ final class HedgedCall<Q, R> {
     // A connection that has delivered nothing for this share of the deadline gets a health check.
     private static final int SILENCE_DIVISOR = 4;
 
-    // Estimates are kept as if every call had this deadline, so that slow calls with long deadlines do not distort
-    // them.
-    private static final Duration REFERENCE_DEADLINE = Duration.ofMillis(120);
-
     private final class Attempt {
         final RootConnection connection;
         final long startNanos = System.nanoTime();
@@ -107,7 +103,7 @@ final class HedgedCall<Q, R> {
         policy.recordRequest(requestBytes);
         var _ = result.whenComplete((_, _) -> serializer.execute(this::cancelAttempts));
         serializer.execute(() -> {
-            RootConnection connection = pool.selectConnection(List.of(), true, Long.MAX_VALUE);
+            RootConnection connection = pool.selectConnection(List.of(), true, Long.MAX_VALUE, deadlineNanos);
             if (connection == null) {
                 finishCall(Status.UNAVAILABLE.withDescription("no root is known, or the client is closed"));
             } else {
@@ -144,7 +140,7 @@ final class HedgedCall<Q, R> {
             // If the root itself has stalled, none of its connections answers, so it gets no hedge to add to its load.
             attempt.connection.getRoot().getConnections().forEach(other -> other.ejectIfSilentSince(silenceStartNanos));
         }
-        if (policy.isUnusuallySlow(scaleToReference(ageNanos))) {
+        if (policy.isUnusuallySlow(ageNanos, deadlineNanos)) {
             tryAnotherAttempt(wasEjected && attempt.connection.isProbeOverdue() ? Reason.STALLED : Reason.SLOW);
         }
         if (attempt == attempts.getLast() && hasTimeForAttempt()) {
@@ -164,9 +160,9 @@ final class HedgedCall<Q, R> {
         // Unless the connection is at fault, the same root would give the same answer, and no sooner.
         boolean acceptsAnyRoot = reason == Reason.STALLED || reason == Reason.UNAVAILABLE;
         // When all roots are slow, hedges would end after the deadline, and only add load.
-        long timeoutNanos = reason.isHedge() ? scaleToReference(deadlineNanos - getElapsedNanos()) : Long.MAX_VALUE;
+        long timeoutNanos = reason.isHedge() ? deadlineNanos - getElapsedNanos() : Long.MAX_VALUE;
         RootConnection connection = pool.selectConnection(
-                Lists.transform(attempts, attempt -> attempt.connection), acceptsAnyRoot, timeoutNanos);
+                Lists.transform(attempts, attempt -> attempt.connection), acceptsAnyRoot, timeoutNanos, deadlineNanos);
         if (connection == null) {
             return;
         }
@@ -209,8 +205,7 @@ final class HedgedCall<Q, R> {
             default -> Reason.BAD_ANSWER;
         };
         if (reason == Reason.BAD_ANSWER) {
-            root.recordBadAnswer(
-                    scaleToReference(System.nanoTime() - attempt.startNanos), scaleToReference(deadlineNanos));
+            root.recordBadAnswer(System.nanoTime() - attempt.startNanos, deadlineNanos);
         }
         // The attempts that are older than the latest one have already been found slow.
         boolean wasLatest = attempt == attempts.getLast();
@@ -225,15 +220,13 @@ final class HedgedCall<Q, R> {
     private void acceptReply(Attempt winner, Reply<R> reply) {
         long now = System.nanoTime();
         Root root = winner.connection.getRoot();
-        root.recordLatency(scaleToReference(now - winner.startNanos), scaleToReference(deadlineNanos));
-        policy.recordLatency(scaleToReference(now - winner.startNanos));
+        root.recordLatency(now - winner.startNanos, deadlineNanos);
+        policy.recordLatency(now - winner.startNanos, deadlineNanos);
         degradedResponses.keySet().forEach(Root::addStrike);
         root.clearStrikes();
         for (Attempt loser : listOpenAttempts()) {
             if (loser.startNanos - winner.startNanos < 0) {
-                loser.connection
-                        .getRoot()
-                        .recordLatency(scaleToReference(now - loser.startNanos), scaleToReference(deadlineNanos));
+                loser.connection.getRoot().recordLatency(now - loser.startNanos, deadlineNanos);
             }
         }
         result.complete(reply);
@@ -274,11 +267,6 @@ final class HedgedCall<Q, R> {
 
     private List<Attempt> listOpenAttempts() {
         return attempts.stream().filter(attempt -> attempt.openCall != null).toList();
-    }
-
-    private long scaleToReference(long nanos) {
-        return Math.round(
-                (double) nanos * REFERENCE_DEADLINE.toNanos() / call.deadline().toNanos());
     }
 
     private long getElapsedNanos() {

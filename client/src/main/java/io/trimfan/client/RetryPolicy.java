@@ -26,7 +26,7 @@ final class RetryPolicy {
 
     static final int MAX_ATTEMPT_COUNT = 3;
 
-    private final LatencyEstimate latency = new LatencyEstimate();
+    private final LatencyByDeadline latency = new LatencyByDeadline();
 
     // Guarded by this. The first budget applies in steady state, so it counts towards the bound on a leaf's bytes.
     private final HedgeBudget slowBudget;
@@ -50,16 +50,16 @@ final class RetryPolicy {
         failureBudget.recordRequest();
     }
 
-    void recordLatency(long latencyNanos) {
-        latency.addSample(latencyNanos);
+    void recordLatency(long latencyNanos, long deadlineNanos) {
+        latency.addSample(latencyNanos, deadlineNanos);
     }
 
     synchronized void recordDenial() {
         deniedCount++;
     }
 
-    boolean isUnusuallySlow(long elapsedNanos) {
-        return elapsedNanos > latency.getUpperBoundNanos(/* deviationFactor= */ 4);
+    boolean isUnusuallySlow(long elapsedNanos, long deadlineNanos) {
+        return elapsedNanos > latency.getUpperBoundNanos(/* deviationFactor= */ 4, deadlineNanos);
     }
 
     synchronized boolean tryAcquireAttempt(Reason reason, int byteCount) {

@@ -16,6 +16,10 @@ final class Root {
     private static final int STRIKES_FOR_EJECTION = 3;
     private static final Duration EJECTION_DURATION = Duration.ofSeconds(1);
 
+    // Balancing compares latencies as if every call had this deadline, so that slow calls with long ones do not
+    // dominate.
+    private static final long REFERENCE_DEADLINE_NANOS = Duration.ofMillis(120).toNanos();
+
     // Bounded, so that a root that was very slow once gets enough requests to correct its estimate.
     private static final double MAX_LATENCY_RATIO = 5;
 
@@ -32,13 +36,12 @@ final class Root {
 
     private final InetSocketAddress address;
     private final List<RootConnection> connections;
-    private final LatencyEstimate latency = new LatencyEstimate();
+    private final LatencyByDeadline latency = new LatencyByDeadline();
     // A bad answer can be quick, and must not attract traffic, so here it counts as a whole deadline.
     private final LatencyEstimate balancingLatency = new LatencyEstimate();
     private final AtomicInteger strikeCount = new AtomicInteger();
     private volatile double refusalShare;
     private volatile long warmUpEndNanos = System.nanoTime();
-    private volatile long warmUpLatencyLimitNanos;
     private volatile long ejectionEndNanos = System.nanoTime();
 
     Root(InetSocketAddress address, int connectionCount, Function<Root, RootConnection> connectionFactory) {
@@ -85,7 +88,7 @@ final class Root {
         cost *= 1 + REFUSAL_COST_FACTOR * refusalShare;
         long otherNanos = other.balancingLatency.getMeanNanos();
         if (otherNanos != 0 && System.nanoTime() - warmUpEndNanos < 0) {
-            otherNanos = Math.max(otherNanos, warmUpLatencyLimitNanos);
+            otherNanos = Math.max(otherNanos, REFERENCE_DEADLINE_NANOS / WARM_UP_DEADLINE_DIVISOR);
         }
         double latencyRatio = otherNanos == 0
                 ? 1
@@ -111,20 +114,21 @@ final class Root {
         return refusalShare > OVERLOADED_REFUSAL_SHARE;
     }
 
-    /** Returns whether most of this root's recent responses took less than {@code timeoutNanos}. */
-    boolean isLikelyToAnswerWithin(long timeoutNanos) {
-        return latency.getUpperBoundNanos(/* deviationFactor= */ 1) < timeoutNanos;
+    /** Returns whether most of this root's recent responses to calls with a deadline near {@code deadlineNanos} took
+     * less than {@code timeoutNanos}. */
+    boolean isLikelyToAnswerWithin(long timeoutNanos, long deadlineNanos) {
+        return latency.getUpperBoundNanos(/* deviationFactor= */ 1, deadlineNanos) < timeoutNanos;
     }
 
     void recordLatency(long latencyNanos, long deadlineNanos) {
-        warmUpLatencyLimitNanos = deadlineNanos / WARM_UP_DEADLINE_DIVISOR;
-        latency.addSample(latencyNanos);
-        balancingLatency.addSample(latencyNanos);
+        latency.addSample(latencyNanos, deadlineNanos);
+        balancingLatency.addSample(
+                Math.round((double) latencyNanos * REFERENCE_DEADLINE_NANOS / Math.max(1, deadlineNanos)));
     }
 
     void recordBadAnswer(long latencyNanos, long deadlineNanos) {
-        latency.addSample(latencyNanos);
-        balancingLatency.addSample(deadlineNanos);
+        latency.addSample(latencyNanos, deadlineNanos);
+        balancingLatency.addSample(REFERENCE_DEADLINE_NANOS);
     }
 
     /** Records that this root's response was degraded, and another root's response to the same request was better. */

@@ -47,12 +47,14 @@ final class RootPool implements AutoCloseable {
      *
      * @param acceptsAnyRoot whether an overloaded root, or one of {@code used}, is acceptable
      * @param timeoutNanos the time within which the root must be likely to answer
+     * @param deadlineNanos the call's whole deadline, which selects the latency estimate
      */
     @Nullable
-    RootConnection selectConnection(List<RootConnection> used, boolean acceptsAnyRoot, long timeoutNanos) {
+    RootConnection selectConnection(
+            List<RootConnection> used, boolean acceptsAnyRoot, long timeoutNanos, long deadlineNanos) {
         Predicate<RootConnection> isUsable = connection -> connection.isAvailable()
                 && !used.contains(connection)
-                && connection.getRoot().isLikelyToAnswerWithin(timeoutNanos);
+                && connection.getRoot().isLikelyToAnswerWithin(timeoutNanos, deadlineNanos);
         RootConnection selected = selectAmong(
                 root -> !root.isEjected()
                         && (acceptsAnyRoot || !root.isOverloaded())

@@ -41,8 +41,23 @@ class RetryPolicyTest {
     void onlyUnusualLatencyIsHedged(int minMillis, int maxMillis, int elapsedMillis, boolean expected) {
         new SplittableRandom(1)
                 .longs(200, minMillis * MILLISECOND, maxMillis * MILLISECOND)
-                .forEach(policy::recordLatency);
-        assertThat(policy.isUnusuallySlow(elapsedMillis * MILLISECOND)).isEqualTo(expected);
+                .forEach(latencyNanos -> policy.recordLatency(latencyNanos, 120 * MILLISECOND));
+        assertThat(policy.isUnusuallySlow(elapsedMillis * MILLISECOND, 120 * MILLISECOND))
+                .isEqualTo(expected);
+    }
+
+    /** Calls with a deadline of 1 s take 330 ms, and alternate with other calls. */
+    @ParameterizedTest
+    @CsvSource({"5000, 330", "30000, 1", "30000, 9000", "120, 5"})
+    void callsWithAnotherDeadlineDoNotChangeWhatIsSlow(int otherDeadlineMillis, int otherLatencyMillis) {
+        long deadlineNanos = 1000 * MILLISECOND;
+        for (int count = 0; count < 100; count++) {
+            policy.recordLatency(330 * MILLISECOND, deadlineNanos);
+            policy.recordLatency(otherLatencyMillis * MILLISECOND, otherDeadlineMillis * MILLISECOND);
+        }
+
+        assertThat(policy.isUnusuallySlow(320 * MILLISECOND, deadlineNanos)).isFalse();
+        assertThat(policy.isUnusuallySlow(340 * MILLISECOND, deadlineNanos)).isTrue();
     }
 
     /** Every 20th request is slow. After a minute without hedges, all of those ask for one. */

@@ -38,14 +38,15 @@ class RootPoolTest {
     void hedgeNeedsRootThatIsLikelyToAnswerInTime(int minMillis, int maxMillis, int timeoutMillis, boolean expected) {
         await().atMost(Duration.ofSeconds(60))
                 .until(() -> pool.getAvailableRoots().size() == 2);
-        List<RootConnection> used = List.of(pool.selectConnection(List.of(), true, Long.MAX_VALUE));
-        Root other = pool.selectConnection(used, false, Long.MAX_VALUE).getRoot();
+        List<RootConnection> used = List.of(pool.selectConnection(List.of(), true, Long.MAX_VALUE, DEADLINE_NANOS));
+        Root other = pool.selectConnection(used, false, Long.MAX_VALUE, DEADLINE_NANOS)
+                .getRoot();
         new SplittableRandom(1)
                 .longs(200, minMillis, maxMillis)
                 .map(MILLISECONDS::toNanos)
                 .forEach(latencyNanos -> other.recordLatency(latencyNanos, DEADLINE_NANOS));
 
-        assertThat(pool.selectConnection(used, false, MILLISECONDS.toNanos(timeoutMillis)) != null)
+        assertThat(pool.selectConnection(used, false, MILLISECONDS.toNanos(timeoutMillis), DEADLINE_NANOS) != null)
                 .isEqualTo(expected);
     }
 
@@ -53,9 +54,9 @@ class RootPoolTest {
     void restartResetsLatencyAndRefusalEstimates() {
         await().atMost(Duration.ofSeconds(60))
                 .until(() -> pool.getAvailableRoots().size() == 2);
-        RootConnection connection = pool.selectConnection(List.of(), true, Long.MAX_VALUE);
+        RootConnection connection = pool.selectConnection(List.of(), true, Long.MAX_VALUE, DEADLINE_NANOS);
         Root restarted = connection.getRoot();
-        Root other = pool.selectConnection(List.of(connection), false, Long.MAX_VALUE)
+        Root other = pool.selectConnection(List.of(connection), false, Long.MAX_VALUE, DEADLINE_NANOS)
                 .getRoot();
         other.recordLatency(MILLISECONDS.toNanos(10), DEADLINE_NANOS);
         restarted.recordLatency(MILLISECONDS.toNanos(100), DEADLINE_NANOS);
@@ -67,7 +68,8 @@ class RootPoolTest {
         server.restart();
         await().atMost(Duration.ofSeconds(60)).until(connection::isAvailable);
         assertThat(restarted.computeCost(other)).isOne();
-        assertThat(restarted.isLikelyToAnswerWithin(MILLISECONDS.toNanos(50))).isTrue();
+        assertThat(restarted.isLikelyToAnswerWithin(MILLISECONDS.toNanos(50), DEADLINE_NANOS))
+                .isTrue();
     }
 
     private Root createRoot(InetSocketAddress address) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +24,22 @@ class RootTest {
         root.recordStart();
         root.recordLatency(MILLISECONDS.toNanos(latencyMillis), DEADLINE_NANOS);
         assertThat(root.computeCost(createRoot(otherMillis))).isEqualTo(expectedCost);
+    }
+
+    @Test
+    void equalLatencyWithTwoDeadlinesIsEstimatedExactlyForBoth() {
+        Root root = createRoot(40);
+        for (int count = 0; count < 100; count++) {
+            root.recordLatency(MILLISECONDS.toNanos(40), DEADLINE_NANOS);
+            root.recordLatency(MILLISECONDS.toNanos(40), 5 * DEADLINE_NANOS);
+        }
+
+        for (long deadlineNanos : new long[] {DEADLINE_NANOS, 5 * DEADLINE_NANOS}) {
+            assertThat(root.isLikelyToAnswerWithin(MILLISECONDS.toNanos(39), deadlineNanos))
+                    .isFalse();
+            assertThat(root.isLikelyToAnswerWithin(MILLISECONDS.toNanos(41), deadlineNanos))
+                    .isTrue();
+        }
     }
 
     private static Root createRoot(int latencyMillis) {
