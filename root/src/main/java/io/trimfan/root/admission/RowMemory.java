@@ -8,7 +8,10 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.admission.MemoryBudget.Reservation;
 import io.trimfan.root.scoring.RecentRowSize;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the rows and scores of the requests in progress. The size of a row is known only after its fetch, so a request
@@ -60,9 +63,15 @@ final class RowMemory {
             FetchedRows sample,
             int candidateCount,
             int partitionCount) {
-        int fetchedCount = sample.getCount() - sample.failedIndexes().cardinality();
-        if (fetchedCount > 0) {
-            rowSize.recordRequest(sumBytes(sample) / fetchedCount);
+        long[] rowSizes = IntStream.range(0, sample.getCount())
+                .filter(index -> !sample.failedIndexes().get(index))
+                .mapToLong(index -> getByteSize(sample.rows()[index]))
+                .sorted()
+                .toArray();
+        if (rowSizes.length > 0) {
+            // The largest quarter is omitted, because an outlier would be multiplied by candidateCount.
+            int keptCount = rowSizes.length - Math.round(rowSizes.length / 4f);
+            rowSize.recordRequest(Arrays.stream(rowSizes, 0, keptCount).sum() / keptCount);
         }
         long rowBytes = candidateCount * rowSize.getBytesOrDefault(lastRowBytes);
         long byteCount = Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, partitionCount));
@@ -128,8 +137,12 @@ final class RowMemory {
     private static long sumBytes(FetchedRows rows) {
         long byteCount = 0;
         for (Row row : rows.rows()) {
-            byteCount += row == null ? 0 : row.getByteSize();
+            byteCount += getByteSize(row);
         }
         return byteCount;
+    }
+
+    private static int getByteSize(@Nullable Row row) {
+        return row == null ? 0 : row.getByteSize();
     }
 }

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows of 64 KiB. The budget holds one request for 2,000 of them. */
 class RowMemoryTest {
@@ -71,7 +73,22 @@ class RowMemoryTest {
 
         reserveForNewConnection(FetchedRows.of(1, null));
         assertRefused(() -> reserveForNewConnection(createRows(8)), Code.RESOURCE_EXHAUSTED);
+        assertRefused(() -> reserveForNewConnection(createRows(1)), Code.RESOURCE_EXHAUSTED);
         assertRefused(() -> reserveForNewConnection(FetchedRows.ofFailure(1)), Code.RESOURCE_EXHAUSTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void outliersInTheSampleAreNotExtrapolated(int largeRowCount) {
+        memory.reserveRows(rowSize, memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1), USER, createRows(2000), 1);
+        RecentRowSize newRowSize = new RecentRowSize();
+        Reservation reservation = memory.reserveEstimate(newRowSize, LIST_CATALOG, 2000, 1);
+        FetchedRows sample = FetchedRows.of(
+                new long[8], Arrays.copyOf(createRows(largeRowCount).rows(), 8));
+
+        memory.reserveBySample(newRowSize, reservation, sample, 2000, 1);
+
+        assertThat(reservation.getByteCount()).isEqualTo(2000 * Float.BYTES);
     }
 
     @Test
