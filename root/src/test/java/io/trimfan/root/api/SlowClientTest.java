@@ -219,6 +219,23 @@ class SlowClientTest extends AbstractApiTest {
         assertThat(api.service.socketWaitNanos).first().matches(nanos -> nanos > BLOCK_DURATION.toNanos() * 9 / 10);
     }
 
+    /** The event loop may be late, so the bound is the client's own time since its write, plus slack for the kernel's ticks. */
+    @Test
+    void idleTimeOfAConnectionIsNoSocketWait() throws IOException {
+        OutputStream output = openSocket().getOutputStream();
+        byte[] request = (formatHeaders("/v1/score", JSON_REQUEST.length()) + JSON_REQUEST).getBytes(UTF_8);
+        output.write(request);
+        await().atMost(TIMEOUT).until(() -> api.service.socketWaitNanos.poll() != null);
+        Uninterruptibles.sleepUninterruptibly(BLOCK_DURATION);
+
+        long startNanos = System.nanoTime();
+        output.write(request);
+        await().atMost(TIMEOUT).until(() -> !api.service.socketWaitNanos.isEmpty());
+
+        assertThat(api.service.socketWaitNanos.remove())
+                .isLessThan(System.nanoTime() - startNanos + BLOCK_DURATION.toNanos() / 3);
+    }
+
     /** Leaves a request in its socket for {@link #BLOCK_DURATION}. If it {@code isFollowed}, another one arrives at the end. */
     private void sendBehindBlockedEventLoop(boolean isFollowed) throws IOException {
         CompletableFuture<Void> paused = new CompletableFuture<>();
