@@ -63,6 +63,12 @@ class ValkeyLossTest {
             assertThat(cluster.tryCommand(arguments).toString()).contains("lacks acknowledged writes");
         }
         valkey.restartWithData(acceptedData);
+        // A server at maxmemory rejects the note.
+        valkey.exhaustMemory();
+        assertThat(cluster.tryCommand("features", "backup", directory.resolve("unnoted-backup"))
+                        .toString())
+                .contains("lacks acknowledged writes", "maxmemory");
+        valkey.restartWithData(acceptedData);
         assertThat(loadLikes(4).toString()).contains("lacks acknowledged writes");
 
         valkey.flushAll();

@@ -6,6 +6,7 @@ import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.root.CommitWitness;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.CommitTracker.Position;
 import io.trimfan.store.backend.StoreUri;
 import java.nio.file.Path;
@@ -71,7 +72,7 @@ public final class ClusterOption {
 
     /**
      * If {@code storeUri} is the cluster's Valkey or Redis server and lacks the commit that the registry has recorded, notes
-     * that in the server, which every later connection then finds regressed.
+     * that in the server, which every later connection then finds regressed. Throws if the comparison or the note fails.
      */
     public void compareStoreWithRegistry(String storeUri) {
         String storeName = file == null ? null : StoreUri.findTrackedStoreName(storeUri);
@@ -80,7 +81,9 @@ public final class ClusterOption {
                         StoreUri.findTrackedStoreName(readClusterFile().featureStore()))) {
             findRecordedPosition(storeName).ifPresent(position -> {
                 try (FeatureStore store = FeatureStore.open(storeUri)) {
-                    Objects.requireNonNull(store.findCommitTracker()).requirePosition(position);
+                    CommitTracker tracker = Objects.requireNonNull(store.findCommitTracker());
+                    tracker.requirePosition(position);
+                    tracker.checkPollSucceeds();
                 }
             });
         }

@@ -30,6 +30,12 @@ public interface CommitTracker {
     void requirePosition(Position position);
 
     /**
+     * Blocks for a poll, and throws if it fails, as when the server rejects the note of a missing position. Without that
+     * note, other connections do not find the server regressed.
+     */
+    void checkPollSucceeds();
+
+    /**
      * Starts removing expired rows. Call it only after the recorded position is required: on a server that has lost writes,
      * a sweep would commit in a new epoch, which the intact disk would then seem to have lost.
      */

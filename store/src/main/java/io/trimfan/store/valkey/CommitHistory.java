@@ -8,7 +8,10 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.lettuce.core.ScoredValue;
 import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.ZAddArgs;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.backend.CommitTracker.Position;
+import io.trimfan.store.backend.StoreFutures;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,11 +113,7 @@ final class CommitHistory {
         for (var required : requiredCounts.entrySet()) {
             if (required.getKey() >= floor && required.getValue() > parseField(fields, required.getKey())) {
                 lostEpoch = required.getKey();
-                awaitResult(commands.zadd(
-                        ValkeyKeys.MISSING_COMMITS,
-                        ZAddArgs.Builder.gt(),
-                        required.getValue().doubleValue(),
-                        encodeText(lostEpoch)));
+                recordMissingCommits(connection, lostEpoch, required.getValue());
             }
         }
         if (lostEpoch != 0) {
@@ -126,6 +125,22 @@ final class CommitHistory {
                 epoch,
                 parseField(fields, "replicas") == 0 ? parseField(fields, epoch) : parseReplicatedCount(fields, epoch));
         return new Comparison(0, floor);
+    }
+
+    private static void recordMissingCommits(ValkeyConnection connection, long epoch, long commitCount) {
+        try {
+            awaitResult(connection
+                    .getCommands()
+                    .zadd(ValkeyKeys.MISSING_COMMITS, ZAddArgs.Builder.gt(), (double) commitCount, encodeText(epoch)));
+        } catch (TrimfanException e) {
+            throw new TrimfanException(
+                    Code.UNAVAILABLE,
+                    e,
+                    "the feature store's server %s lacks acknowledged writes of epoch %d, and recording that in it failed: %s",
+                    connection.getAddress(),
+                    epoch,
+                    StoreFutures.describeCause(e));
+        }
     }
 
     /** Tells the other processes that every replica has a commit. */

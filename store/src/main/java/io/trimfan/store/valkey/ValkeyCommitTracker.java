@@ -36,6 +36,14 @@ record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer, Atomi
     }
 
     @Override
+    public void checkPollSucceeds() {
+        NodeMonitor.Proof proof = awaitResult(node.getMonitor().requestPoll());
+        if (proof.info() == null) {
+            proof.checkProven();
+        }
+    }
+
+    @Override
     public void enableSweeps() {
         sweepsEnabled.set(true);
     }

@@ -24,6 +24,11 @@ public final class ExternalValkey implements AutoCloseable {
         server.restartWithData(backup);
     }
 
+    /** Makes the server reject writes that need memory, until it restarts. */
+    public void exhaustMemory() throws IOException {
+        server.runOkCommand("CONFIG SET maxmemory 1");
+    }
+
     public void flushAll() throws IOException {
         server.runOkCommand("FLUSHALL");
     }
