@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetryPolicyTest {
     private static final long MILLISECOND = 1_000_000;
@@ -90,6 +91,31 @@ class RetryPolicyTest {
         assertThat(policy.tryAcquireAttempt(RetryPolicy.Reason.SLOW, 8 * SMALL_BYTES))
                 .isFalse();
         assertThat(acquireAll(RetryPolicy.Reason.SLOW)).isEqualTo(64 + 4);
+    }
+
+    /** For 30 s, 100 calls per second go to a fast model, and 3 to a slow one. */
+    @Test
+    @ExpectedToFail("K285: calls to all models share one latency estimate and one hedge budget")
+    void hedgesAddAtMostTenPercentToTheCallsOfASlowerModel() {
+        long deadlineNanos = 1000 * MILLISECOND;
+        int slowCallCount = 0;
+        int hedgeCount = 0;
+        for (int index = 1; index <= 3090; index++) {
+            nowNanos += 10 * MILLISECOND;
+            boolean isSlowModel = index % 34 == 0;
+            long latencyNanos = (isSlowModel ? 400 : 5) * MILLISECOND;
+            policy.recordRequest(SMALL_BYTES);
+            if (isSlowModel) {
+                slowCallCount++;
+                if (policy.isUnusuallySlow(latencyNanos - MILLISECOND, deadlineNanos)
+                        && policy.tryAcquireAttempt(RetryPolicy.Reason.SLOW, SMALL_BYTES)) {
+                    hedgeCount++;
+                }
+            }
+            policy.recordLatency(latencyNanos, deadlineNanos);
+        }
+
+        assertThat(hedgeCount).isLessThanOrEqualTo(slowCallCount / 10);
     }
 
     private long acquireAll(RetryPolicy.Reason reason) {

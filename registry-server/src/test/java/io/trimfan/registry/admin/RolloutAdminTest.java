@@ -14,6 +14,7 @@ import io.trimfan.core.deployment.DeploymentVersion1;
 import io.trimfan.core.deployment.HistoryEntry;
 import io.trimfan.core.deployment.HistoryEntry.Action;
 import io.trimfan.core.deployment.Revision;
+import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.RegistryProxy;
 import io.trimfan.registry.TestRegistry;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RolloutAdminTest {
     @RegisterExtension
@@ -36,6 +38,22 @@ class RolloutAdminTest {
 
     private final RegistryClient client = REGISTRY.createCluster();
     private final RolloutAdmin admin = new RolloutAdmin(client);
+
+    @Test
+    @ExpectedToFail("K284: a departure is compared with the deployment's last change, not the canary's start")
+    void shareChangeDoesNotHideADepartedRoot() {
+        try (RegistryClient root = REGISTRY.connectClient()) {
+            root.registerRoot(new RootRecord("r0", "127.0.0.1:9"));
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> client.listRootIds().contains("r0"));
+            admin.startUserCanary("click", Canary.selectUsers("2", 50, Canary.Mode.USERS), createRequest());
+        }
+        await().atMost(Duration.ofMinutes(1)).until(() -> admin.haveRootsChanged("click"));
+
+        admin.startUserCanary("click", Canary.selectUsers("2", 1, Canary.Mode.USERS), createRequest());
+
+        assertThat(admin.haveRootsChanged("click")).isTrue();
+    }
 
     @Test
     void concurrentRollbacksChangeDeploymentOnce() {
