@@ -18,3 +18,21 @@ response or stale row. The machine's host was busiest in the first pair, which e
 
 Of the medians of latency and CPU time, only the registry's lies outside the earlier range. It pays for the heartbeats of K1's fix. Goodput and plain frames were not measured; K82's journal has one
 run with plain frames. A cold cluster still loses thousands of partition results during the warm-up.
+
+## The later fixes
+
+The same command ran on commits 0b1c321a and 1a3739c3, three times each, on the same kind of machine. All six runs passed with every response complete, and no wrong
+score among over a billion each.
+
+| | 0b1c321a | 1a3739c3 |
+| --- | --- | --- |
+| p50, ms | 11.3, 10.9, 10.6 | 11.4, 11.0, 11.5 |
+| p99, ms | 24.2, 22.6, 22.9 | 24.4, 23.0, 24.1 |
+| Root CPU per request, ms | 7.23, 7.25, 7.00 | 7.55, 7.18, 7.40 |
+| Leaf CPU per request, ms | 22.3, 21.2, 20.8 | 21.7, 21.1, 22.1 |
+| Store CPU per request, ms | 3.18, 2.94, 2.74 | 2.93, 2.82, 2.94 |
+| Registry CPU per request, ms | 0.36, 0.38, 0.36 | 0.38, 0.38, 0.38 |
+| Sent per request, MB | 1.25, 1.25, 1.25 | 1.25, 1.24, 1.25 |
+| Missing partitions, with the warm-up | 7,936, 6,537, 5,688 | 5,337, 5,524, 5,287 |
+
+The medians of p50 and of the root's CPU time rose by 4% and 2%, to just above the earlier range. Three runs do not tell that from noise.

@@ -9,6 +9,5 @@ and a `string` in the catalog. A version with shifted codes of another column wa
 
 **Test.** `CategoryConflictTest.unreadCategoricalColumnHidesNoConflict`.
 
-**Cost.** A column of plain integers in `categorical_feature` beside an unread string column may need `--category-columns`. The type still
-keeps a list from a numeric column, so an ordered category beside such a mistyped column is missed; ignoring the type there would undo
+**Cost.** A column of plain integers in `categorical_feature` beside an unread string column may need `--category-columns`. The type still keeps a list from [some numeric columns](k283-unread-string-feature-hides-ordered-category.md); ignoring the type there would undo
 [K141's fix](k141-unread-category-list.md).

@@ -161,14 +161,15 @@ final class PandasCategories {
         BitSet[] typedColumns = assignments.findPossibleColumns(isPlausible);
         // Publication does not check the types of unread columns, so training may have had others. They only keep a
         // list from
-        // a numeric column, which is most likely a count.
+        // a numeric column that lacks its last code, and so is most likely a count.
         columns.stream()
                 .filter(column -> !readColumns.contains(column.index()))
                 .forEach(column -> assignments.setStringColumn(column.index(), false));
         BitSet[] possibleColumns = assignments.findPossibleColumns(isPlausible);
         for (int i = 0; i < lists.size() && !typedColumns[i].isEmpty(); i++) {
             for (LightGbmColumn column : columns) {
-                if (column.kind() != Kind.CATEGORICAL) {
+                if (column.kind() != Kind.CATEGORICAL
+                        && column.maxCode() != lists.get(i).size() - 1) {
                     possibleColumns[i].set(column.index(), typedColumns[i].get(column.index()));
                 }
             }

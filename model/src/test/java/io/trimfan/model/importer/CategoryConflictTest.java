@@ -117,6 +117,19 @@ class CategoryConflictTest {
         assertThat(shifted.findConflict("media", original)).isNotNull();
     }
 
+    @Test
+    void unreadStringFeatureHidesNoConflictOfAnOrderedCategory() {
+        Catalog catalog = Catalog.of(List.of(
+                Feature.of("media", Scope.CANDIDATE, ValueType.INT32),
+                Feature.of("language", Scope.CANDIDATE, ValueType.STRING)));
+        String model =
+                "tree\nfeature_names=media language\nfeature_infos=%s -1:0:1\nend of trees\npandas_categorical:[[%s]]\n";
+        StringCategories original = readModel(model.formatted("[0:1]", "'photo','video'"), catalog);
+        StringCategories shifted = readModel(model.formatted("[0:2]", "'carousel','photo','video'"), catalog);
+
+        assertThat(shifted.findConflict("media", original)).isNotNull();
+    }
+
     private static StringCategories readModel(String model, Catalog catalog) {
         return ModelImporter.readStringCategories(
                 model.replace('\'', '"').getBytes(UTF_8), catalog, ImportOptions.DEFAULT);
