@@ -9,3 +9,6 @@ the fast model's calls pay for those hedges.
 **Why it is open.** It needs an estimate or a budget per set of models. No fix was tried.
 
 **Test.** `RetryPolicyTest.hedgesAddAtMostTenPercentToTheCallsOfASlowerModel`, expected to fail.
+
+Bursts of large calls gave 1.19 and 1.23 times the bytes, and 1.04 before [K271's fix](k271-client-stops-hiding-slow-root.md), because they raise the mean size. That fix stays, since
+the bug before it lost calls.

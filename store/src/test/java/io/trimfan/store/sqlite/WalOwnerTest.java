@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the file system gives a new file the inode number of the one just deleted, as ext4 does, only its creation time differs. */
 class WalOwnerTest {
@@ -62,9 +63,7 @@ class WalOwnerTest {
 
     @Test
     void recordWithoutCreationTimesComparesInodeNumbers() throws IOException {
-        Files.writeString(
-                file.resolveSibling("live.db-wal-owner"),
-                Files.getAttribute(walFile, "unix:ino") + " " + Files.getAttribute(file, "unix:ino"));
+        recordInodeNumbers();
         WalOwner.checkOwner(file);
 
         Files.move(Files.copy(file, file.resolveSibling("copy")), file, REPLACE_EXISTING);
@@ -81,6 +80,22 @@ class WalOwnerTest {
         Files.delete(recordFile);
 
         assertThatNoException().isThrownBy(() -> WalOwner.checkOwner(file));
+    }
+
+    @Test
+    @ExpectedToFail("K286: without creation times, a new file with the old inode number looks like the old file")
+    void restoredFileWithTheSameInodeNumberIsRefusedWithoutCreationTimes() throws IOException {
+        recordInodeNumbers();
+
+        Files.writeString(file, "restored rows");
+
+        assertThatThrownBy(() -> WalOwner.checkOwner(file)).hasMessageContaining("live.db-wal is the log of");
+    }
+
+    private void recordInodeNumbers() throws IOException {
+        Files.writeString(
+                file.resolveSibling("live.db-wal-owner"),
+                Files.getAttribute(walFile, "unix:ino") + " " + Files.getAttribute(file, "unix:ino"));
     }
 
     private static void recreateFile(Path path) throws IOException {
