@@ -10,5 +10,5 @@ the fast model's calls pay for those hedges.
 
 **Test.** `RetryPolicyTest.hedgesAddAtMostTenPercentToTheCallsOfASlowerModel`, expected to fail.
 
-Bursts of large calls gave 1.19 and 1.23 times the bytes, and 1.04 before [K271's fix](k271-client-stops-hiding-slow-root.md), because they raise the mean size. That fix stays, since
-the bug before it lost calls.
+Bursts of large calls gave 1.19 and 1.23 times the bytes, and 1.04 before [K271's fix](k271-client-stops-hiding-slow-root.md), because they raised the mean size. That case is fixed: the mean
+covers 4,096 requests instead of 64 (`RetryPolicyTest.burstOfLargeRequestsDoesNotMakeTheirSizeUsual`).

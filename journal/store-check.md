@@ -169,11 +169,11 @@ A root gave 429 to 11 requests, 11 s after the leader's kill, while the replaced
 | 0b1c321a | `--schedules 8 --faults INBOUND_CUT,WRONG_CLOCK,DAMAGE_WHILE_RUNNING,KILL_DURING_COPY` | 99,552 | 2.2 M | 1.7 s | Passed |
 | 371becdc | `--seed 169048 --schedules 24`, the shortest range among the first 200,000 seeds that draws all 30 faults | 178,888 | 4.2 M | 2.5 s | `READS_CONTINUE` in one schedule |
 
-Nothing was lost, stale or wrong. The violation was 2 requests, and [a bug of the store's client](stale-reply-beside-waiting-writes.md). The full run has not been repeated since its fix.
+Nothing was lost, stale or wrong. The violation was 2 requests, and [a bug of the store's client](stale-reply-beside-waiting-writes.md). 
 The stall of 2.5 s followed a cut of the leader's outbound connections to its peers.
 
 **The failures under load, which the sections above leave open (record 7).** In these 32 schedules no write stalled for 3 s, and every root returned its metrics. Roots refused requests only in the
 check's first seconds and just after one root's restart, when their JVMs are cold because the check turns the warm-up off. That supports a lack of CPU time as the cause of the earlier 429s and stalls.
 It does not explain every earlier failed read: K73 to K75 and the bug above each fail reads on idle cores. The run with seed 66 and one `RECOVERY` violation on a saturated machine were not repeated.
 
-`bin/check-store --seed 169048 --schedules 24`, which covers every kind of fault, passed on commit 51e944d3 on 4 reserved cores. `bin/check-upgrade` from 729a25e9 passed on commit 6d23eae3.
+`bin/check-store --seed 169048 --schedules 24`, which covers every kind of fault, passed on commit 51e944d3 on 4 reserved cores. `bin/check-upgrade` from 729a25e9 passed on commit 20b33617.

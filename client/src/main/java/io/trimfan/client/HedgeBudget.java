@@ -15,7 +15,8 @@ final class HedgeBudget {
             (double) Duration.ofSeconds(10).toNanos();
 
     private static final double MAX_USUAL_SIZE_FACTOR = 1.5;
-    private static final int MEAN_SAMPLE_COUNT = 64;
+    /** Exceeds a burst of large requests, whose size would otherwise become the usual one. */
+    private static final int MEAN_SAMPLE_COUNT = 4096;
 
     private final AttemptBudget usualSizeBudget =
             new AttemptBudget(/* requestsPerAttempt= */ 25, /* initialAttemptCount= */ 64);

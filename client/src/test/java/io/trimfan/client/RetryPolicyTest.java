@@ -118,6 +118,16 @@ class RetryPolicyTest {
         assertThat(hedgeCount).isLessThanOrEqualTo(slowCallCount / 10);
     }
 
+    @Test
+    void burstOfLargeRequestsDoesNotMakeTheirSizeUsual() {
+        IntStream.range(0, 400).forEach(index -> policy.recordRequest(index < 300 ? SMALL_BYTES : 20 * SMALL_BYTES));
+
+        assertThat(IntStream.range(0, 100)
+                        .filter(_ -> policy.tryAcquireAttempt(RetryPolicy.Reason.SLOW, 20 * SMALL_BYTES))
+                        .count())
+                .isEqualTo(4);
+    }
+
     private long acquireAll(RetryPolicy.Reason reason) {
         return IntStream.range(0, 1000)
                 .filter(_ -> policy.tryAcquireAttempt(reason, SMALL_BYTES))
