@@ -9,3 +9,5 @@
 **Test.** `ReuseScenarioTest.failoverInAnOutageScoresTheRowsWhoseValuesTheRootHas`.
 
 **Cost.** If the suspected leaf answers first after all, its result lists those candidates too.
+
+**Undone.** The attempt to fix [K172](k172-outage-fails-rows-that-leaves-hold.md), which caused this bug, is undone, and this fix and its test with it.

@@ -1,11 +1,9 @@
 package io.trimfan.root.engine;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.ImmutableLongArray;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.root.metrics.AttemptKind;
@@ -19,7 +17,6 @@ import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,9 +50,10 @@ final class FanOut implements PartitionCall.Listener {
     private final CallContext callContext;
     private final List<PartitionCall> calls = new ArrayList<>();
 
-    /** By the candidates that they omit, so that the calls that lack the same values share one. */
-    private final Map<BitSet, PayloadFactory> reducedPayloads = new HashMap<>(0);
+    /** The candidates whose values a leaf needed and the store did not supply, and the snapshots without some of them. */
+    private final BitSet excludedCandidates = new BitSet(0);
 
+    private final List<PayloadFactory> reducedPayloads = new ArrayList<>(0);
     private Scheduler.@Nullable ScheduledTask timer;
     private int pendingCount;
 
@@ -170,7 +168,9 @@ final class FanOut implements PartitionCall.Listener {
 
     @Override
     public PayloadFactory excludeCandidates(PayloadFactory source, BitSet candidates) {
-        return reducedPayloads.computeIfAbsent(candidates, source::withoutCandidates);
+        excludedCandidates.or(candidates);
+        reducedPayloads.add(source.withoutCandidates(excludedCandidates));
+        return reducedPayloads.getLast();
     }
 
     @Override
@@ -261,33 +261,22 @@ final class FanOut implements PartitionCall.Listener {
                 missingPartitions,
                 payloads.getSnapshot(),
                 timeline);
-        listener.onResult(reducedPayloads.isEmpty() ? result : removeExcludedCandidates(result));
+        listener.onResult(excludedCandidates.isEmpty() ? result : removeExcludedCandidates(result));
     }
 
-    /** The results of one version are identical, so a candidate that one of them lacks is unscored in all. */
+    /** A response has one snapshot, so a candidate that one partition lacked is unscored in all that read its row. */
     private ScoreResult removeExcludedCandidates(ScoreResult result) {
-        Map<ModelVersion, BitSet> excludedByVersion = new HashMap<>();
-        for (PartitionCall call : calls) {
-            PartitionResult partition = call.getResult();
-            if (partition != null) {
-                excludedByVersion
-                        .computeIfAbsent(new ModelVersion(partition.model(), partition.version()), _ -> new BitSet(0))
-                        .or(call.getExcludedCandidates());
-            }
-        }
-        List<PartitionResult> results = new ArrayList<>(result.results().size());
-        for (PartitionResult partition : result.results()) {
-            BitSet excluded =
-                    requireNonNull(excludedByVersion.get(new ModelVersion(partition.model(), partition.version())));
-            results.add(
-                    excluded.isEmpty()
-                            ? partition
-                            : partition.withUnscored(
-                                    excludeCandidates(payloads, excluded).listUnscored(partition.signature())));
-        }
-        reducedPayloads.values().forEach(PayloadFactory::releasePayloads);
+        PayloadFactory reduced = payloads.withoutCandidates(excludedCandidates);
+        List<PartitionResult> results = result.results().stream()
+                .map(partition -> partition.withUnscored(reduced.listUnscored(partition.signature())))
+                .toList();
+        reduced.releasePayloads();
         return new ScoreResult(
-                        result.requestId(), results, result.missingPartitions(), result.snapshot(), result.timeline())
+                        result.requestId(),
+                        results,
+                        result.missingPartitions(),
+                        reduced.getSnapshot(),
+                        result.timeline())
                 .withFetchError(
                         "the feature store did not return the values of a row that a leaf lacked before the fetch timeout");
     }
@@ -296,7 +285,7 @@ final class FanOut implements PartitionCall.Listener {
         finished = true;
         calls.forEach(PartitionCall::abandonAttempts);
         payloads.releasePayloads();
-        reducedPayloads.values().forEach(PayloadFactory::releasePayloads);
+        reducedPayloads.forEach(PayloadFactory::releasePayloads);
         callContext.frames().recordTotals(startNanos, payloads.getSnapshot());
         if (timer != null) {
             timer.cancel();

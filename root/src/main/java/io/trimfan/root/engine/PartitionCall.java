@@ -38,7 +38,7 @@ final class PartitionCall implements Attempt.Listener {
         /** Asks for a new fan-out with a newer snapshot. */
         void requestRestart();
 
-        /** Returns a copy of {@code payloads} without {@code candidates}, which include all that it already lacks. */
+        /** Returns a copy of {@code payloads} without {@code candidates}, which the response then lists as unscored. */
         PayloadFactory excludeCandidates(PayloadFactory payloads, BitSet candidates);
 
         void onCallCompleted();
@@ -49,9 +49,6 @@ final class PartitionCall implements Attempt.Listener {
     private final ReplicaSet replicas;
     private final Listener listener;
     private final List<Attempt> attempts = new ArrayList<>(2);
-    /** The candidates whose values a leaf needed and the store did not supply. Never modified in place. */
-    private BitSet excludedCandidates = new BitSet(0);
-
     private @Nullable PartitionResult result;
     private long answerNanos;
     private @Nullable Announcement firstVersion;
@@ -60,7 +57,6 @@ final class PartitionCall implements Attempt.Listener {
     private boolean hasFailedAttempt;
     private @Nullable Reason failureReason;
     private int resendCount;
-    private boolean mayHedge = true;
     private boolean done;
 
     PartitionCall(CallContext context, PartitionTarget target, ReplicaSet replicas, Listener listener) {
@@ -73,10 +69,6 @@ final class PartitionCall implements Attempt.Listener {
     @Nullable
     PartitionResult getResult() {
         return result;
-    }
-
-    BitSet getExcludedCandidates() {
-        return excludedCandidates;
     }
 
     long getAnswerNanos() {
@@ -157,7 +149,6 @@ final class PartitionCall implements Attempt.Listener {
                 startAttempt(other, AttemptKind.FAILOVER);
             }
         } else if (allowsHedge
-                && mayHedge
                 && !isDelayShared
                 && isOtherWarm
                 && nowNanos - latest.getLatestFrame().sentNanos() >= delayNanos) {
@@ -219,8 +210,7 @@ final class PartitionCall implements Attempt.Listener {
                 resendCount == MAX_RESEND_COUNT);
     }
 
-    // Any other pending attempt is late. It is still the better chance if the store has failed, unless its leaf is
-    // suspected.
+    // Any other pending attempt is late. It is still the better chance if the store has failed.
     @Override
     public void onValuesUnavailable(Attempt attempt, LoadOutcome outcome, BitSet candidates) {
         if (target.isShadow()) {
@@ -232,15 +222,7 @@ final class PartitionCall implements Attempt.Listener {
         if (outcome == LoadOutcome.CHANGED) {
             listener.requestRestart();
         }
-        if (done) {
-            return;
-        }
-        if (findLatestPendingAttempt() != null && attempt.getKind() != AttemptKind.FAILOVER) {
-            if (attempt.getKind() == AttemptKind.HEDGE) {
-                // The replica stays eligible for a failover.
-                attempts.remove(attempt);
-                mayHedge = false;
-            }
+        if (done || findLatestPendingAttempt() != null) {
             return;
         }
         if (attempt.getConnection().getAnnouncement() == null) {
@@ -248,9 +230,7 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         // A restart would wait for the same store again, so the call continues with the other candidates.
-        excludedCandidates = (BitSet) excludedCandidates.clone();
-        excludedCandidates.or(candidates);
-        context = context.withPayloads(listener.excludeCandidates(context.payloads(), excludedCandidates));
+        context = context.withPayloads(listener.excludeCandidates(context.payloads(), candidates));
         startAttempt(
                 attempt.getConnection(),
                 attempt.getKind() == AttemptKind.FIRST ? AttemptKind.FIRST : AttemptKind.FAILOVER,

@@ -53,14 +53,6 @@ final class ValueLoader {
     }
 
     void loadValues(BitSet candidates, Callback callback) {
-        BitSet failedCandidates = (BitSet) candidates.clone();
-        failedCandidates.and(payloads.getSnapshot().candidates().failedIndexes());
-        if (!failedCandidates.isEmpty()) {
-            // The request has already waited for these rows, and needs its remaining time for the others.
-            worker.scheduler()
-                    .execute(() -> stepRunner.accept(() -> callback.onLoad(LoadOutcome.FAILED, failedCandidates)));
-            return;
-        }
         if (loads.isEmpty()) {
             worker.scheduler().execute(() -> stepRunner.accept(this::startFetch));
         }

@@ -62,15 +62,7 @@ final class ScopeCache {
         for (int index = 0; index < ids.length; index++) {
             long id = ids[index];
             CacheEntry entry = entries[index];
-            if (entry == null || entry.isExpired(nowNanos)) {
-                lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
-                continue;
-            }
-            if (rowsLackingValues.get(index)) {
-                // If the fetch fails, the leaves that hold this revision still score it. They hold no users.
-                if (scope == Scope.CANDIDATE && entry.state() != State.CHANGED && !demand.needsEveryGroup()) {
-                    lookup.setCachedRow(index, entry.row());
-                }
+            if (entry == null || entry.isExpired(nowNanos) || rowsLackingValues.get(index)) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
                 continue;
             }

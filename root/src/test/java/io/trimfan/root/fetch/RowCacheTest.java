@@ -353,6 +353,7 @@ class RowCacheTest {
     }
 
     @Test
+    @ExpectedToFail("K172: a lookup that needs a row's values drops the cached revision before it fetches them")
     void revisionOutlastsAFailedFetchOfItsValues() {
         long[] ids = LongStream.range(0, 2000).toArray();
         lookUpRows(0, ids);

@@ -1,7 +1,6 @@
 package io.trimfan.systemtest.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.Catalog;
@@ -15,7 +14,6 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.snapshot.Unscored;
-import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.Model;
 import io.trimfan.model.ReferenceScorer;
@@ -30,7 +28,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -121,7 +118,7 @@ final class CheckedRequest {
             assertThat(partition.leafId()).startsWith(partition.partition() + "-");
             assertThat(partition.model())
                     .isEqualTo(cluster.registry.getState().topology().findModel(partition.partition()));
-            checkScores(partition, result.snapshot(), findUnloadedCandidates(partition, result));
+            checkScores(partition, result.snapshot());
         }
         for (int index = 0; query.keepsValues() && index < query.candidateIds().length; index++) {
             Map<String, FeatureValue> expectedValues = collectValues(result.snapshot(), index);
@@ -154,32 +151,13 @@ final class CheckedRequest {
                 + (feature.isVariableLength() && !value.isNull() ? Integer.BYTES : 0);
     }
 
-    /** Returns the candidates that every result of the version must omit, because one leaf needed values that the store did not supply. */
-    private Set<Integer> findUnloadedCandidates(PartitionResult partition, ScoreResult result) {
-        if (query.keepsValues()
-                || result.timeline().fetchError() == null
-                || !partition.signature().readsScope(Scope.CANDIDATE)) {
-            return Set.of();
-        }
-        return result.results().stream()
-                .filter(other -> other.model().equals(partition.model())
-                        && other.version().equals(partition.version()))
-                .flatMap(other -> other.unscored().stream())
-                .filter(unscored -> unscored.reason() == UnscoredReason.FETCH_FAILED)
-                .map(Unscored::index)
-                .filter(index -> !result.snapshot().candidates().hasValues(index))
-                .collect(toSet());
-    }
-
-    private void checkScores(PartitionResult partition, FeatureSnapshot snapshot, Set<Integer> unloadedCandidates) {
+    private void checkScores(PartitionResult partition, FeatureSnapshot snapshot) {
         Model model = cluster.registry.getArtifact(new ModelVersion(partition.model(), partition.version()));
         float[] expectedScores = new float[query.candidateIds().length];
         List<Integer> expectedUnscored = new ArrayList<>();
         for (int index = 0; index < expectedScores.length; index++) {
             Map<String, FeatureValue> values = collectValues(snapshot, index);
-            if (!unloadedCandidates.contains(index)
-                    && model.getSignature().getFeatures().stream()
-                            .allMatch(feature -> values.containsKey(feature.name()))) {
+            if (model.getSignature().getFeatures().stream().allMatch(feature -> values.containsKey(feature.name()))) {
                 expectedScores[index] = ReferenceScorer.scoreRow(model, values);
             } else {
                 expectedScores[index] = Float.NaN;

@@ -285,38 +285,6 @@ class ReuseScenarioTest {
                 .containsOnly(UnscoredReason.FETCH_FAILED);
     }
 
-    /** The first request finds that the leaf is empty, and the later ones expect it. */
-    @Test
-    void rowsWhoseValuesCannotLoadFailOnlyTheVersionWhoseLeafLacksThem() {
-        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
-        restartPartition();
-        cluster.store.areCandidatesStalled = true;
-
-        for (int count = 0; count < 3; count++) {
-            ScoreResult result = scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST));
-
-            // The root's small tables lack the revisions or keys of a few candidates, and the values of most.
-            assertThat(result.results())
-                    .map(partition -> partition.unscored().size() > CANDIDATES_PER_REQUEST / 4)
-                    .containsExactly(false, false, true);
-        }
-    }
-
-    @Test
-    void failoverInAnOutageScoresTheRowsWhoseValuesTheRootHas() {
-        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
-        fixture.restartLeaf("p2-1");
-        cluster.events.advanceMillis(1000);
-        cluster.store.available = false;
-        cluster.getLeafProcess("p2-0").pauseMillis(5000);
-
-        for (int count = 0; count < 5; count++) {
-            assertThat(scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST))
-                            .missingPartitions())
-                    .isEmpty();
-        }
-    }
-
     /** The first fetch waits for the stalled shard, which leaves no time to start again once a leaf lacks one of its rows. */
     @ParameterizedTest
     @ValueSource(ints = {64, 96, 128})
