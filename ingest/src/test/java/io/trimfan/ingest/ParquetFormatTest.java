@@ -6,11 +6,16 @@ import static io.trimfan.ingest.TestLoad.CTR;
 import static io.trimfan.ingest.TestLoad.TAGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.Bytes;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.ingest.file.DecimalMark;
 import io.trimfan.ingest.file.ReadOptions;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -18,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,5 +207,45 @@ class ParquetFormatTest {
 
         assertThat(summary.error()).isNull();
         assertQueryRows(300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 4})
+    void nullInFixedSizeArrayColumnShiftsNoRow(int nullRemainder) throws Exception {
+        String query =
+                "SELECT i AS id, 1 AS age, if(i %% 5 = %d, NULL, [i, 0, 1])::BIGINT[3] AS tags, 0.5 AS ctr_7d FROM range(5000) numbers(i)"
+                        .formatted(nullRemainder);
+
+        assertThat(load.loadFile(load.writeParquet(query, "snappy")).error()).isNull();
+
+        for (long id = 0; id < 5000; id++) {
+            assertThat(load.fetchValues(id))
+                    .containsEntry(
+                            "tags", id % 5 == nullRemainder ? FeatureValue.NULL : FeatureValue.ofLongs(TAGS, id, 0, 1));
+        }
+    }
+
+    @Test
+    void refusesRowGroupWhoseRowsLeaveValuesUnread() throws Exception {
+        Path file = load.writeParquet(QUERY + " LIMIT 20", "snappy");
+        byte[] bytes = Files.readAllBytes(file);
+        int footerOffset = bytes.length - 8 - Bytes.getInt(bytes, bytes.length - 8);
+        FileMetaData footer =
+                Util.readFileMetaData(new ByteArrayInputStream(bytes, footerOffset, bytes.length - footerOffset));
+        footer.setNum_rows(19).getRow_groups().getFirst().setNum_rows(19);
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.write(bytes, 0, footerOffset);
+        Util.writeFileMetaData(footer, output);
+        output.write(ByteBuffer.allocate(8)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(output.size() - footerOffset)
+                .put(bytes, bytes.length - 4, 4)
+                .array());
+
+        LoadSummary summary = load.loadFile(Files.write(file, output.toByteArray()));
+
+        assertThat(summary.error())
+                .contains("rows.parquet", "column 'tags' has 1 more values than the rows of its row group");
+        assertThat(summary.writtenRowCount()).isZero();
     }
 }

@@ -48,6 +48,9 @@ final class ParquetReader implements FeatureFileReader {
     private final Iterator<RowGroup> rowGroups;
     private final long totalRowCount;
     private List<ColumnReader> columnReaders = List.of();
+    /** By column, for the current row group. */
+    private long[] unreadEntryCounts = {};
+
     private int rowsPerChunk;
     private long rowGroupEnd;
     private long readRowCount;
@@ -138,7 +141,22 @@ final class ParquetReader implements FeatureFileReader {
         ParquetValues[] values = tasks.stream().map(ForkJoinTask::join).toArray(ParquetValues[]::new);
         Chunk chunk = new ParquetChunk(file, readRowCount + 1, rowCount, values, indexColumn);
         readRowCount += rowCount;
+        checkEntryCounts(values);
         return chunk;
+    }
+
+    /** A reader that disagrees with the writer on where rows end would give values to other entities. */
+    private void checkEntryCounts(ParquetValues[] values) {
+        for (int index = 0; index < values.length; index++) {
+            unreadEntryCounts[index] -= values[index].getEntryCount();
+            if (readRowCount == rowGroupEnd && unreadEntryCounts[index] != 0) {
+                throw invalidArgument(
+                        "column '%s' has %d %s values than the rows of its row group",
+                        columns.get(index).field().getName(),
+                        Math.abs(unreadEntryCounts[index]),
+                        unreadEntryCounts[index] > 0 ? "more" : "fewer");
+            }
+        }
     }
 
     private void openRowGroup(RowGroup rowGroup) {
@@ -150,6 +168,9 @@ final class ParquetReader implements FeatureFileReader {
         columnReaders = columns.parallelStream()
                 .map(column -> openColumn(rowGroup, column.field()))
                 .toList();
+        unreadEntryCounts = columns.stream()
+                .mapToLong(column -> getMetadata(rowGroup, column.field()).getNum_values())
+                .toArray();
         long valueCount = rowGroup.getColumns().stream()
                 .mapToLong(chunk -> chunk.getMeta_data().getNum_values())
                 .sum();
@@ -157,8 +178,12 @@ final class ParquetReader implements FeatureFileReader {
         rowGroupEnd += rowCount;
     }
 
+    private static ColumnMetaData getMetadata(RowGroup rowGroup, ParquetField field) {
+        return rowGroup.getColumns().get(field.leafIndex()).getMeta_data();
+    }
+
     private ColumnReader openColumn(RowGroup rowGroup, ParquetField field) {
-        ColumnMetaData chunk = rowGroup.getColumns().get(field.leafIndex()).getMeta_data();
+        ColumnMetaData chunk = getMetadata(rowGroup, field);
         // Past a final null, a ColumnReader returns further nulls instead of failing.
         if (chunk.getNum_values() < rowGroup.getNum_rows()) {
             throw invalidArgument(

@@ -16,6 +16,8 @@ final class ParquetValues {
 
     private final BitSet rowsWithNullElement = new BitSet();
 
+    private long entryCount;
+
     /** Reads the next {@code rowCount} rows from {@code reader}. */
     ParquetValues(ParquetReader.Column column, ColumnReader reader, int rowCount) {
         this.column = column;
@@ -37,7 +39,10 @@ final class ParquetValues {
         int elementCount = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (reader.getCurrentDefinitionLevel() < nonNullLevel) {
-                reader.consume();
+                // DuckDB writes one entry per element for a null array of fixed size.
+                do {
+                    consumeEntry(reader);
+                } while (reader.getCurrentRepetitionLevel() > 0);
                 continue;
             }
             presenceWords[rowIndex / Long.SIZE] |= 1L << rowIndex;
@@ -49,12 +54,22 @@ final class ParquetValues {
                 } else if (level > nonNullLevel) {
                     rowsWithNullElement.set(rowIndex);
                 }
-                reader.consume();
+                consumeEntry(reader);
             } while (reader.getCurrentRepetitionLevel() > 0);
             if (isList) {
                 listOffsets[++valueCount] = elementCount;
             }
         }
+    }
+
+    private void consumeEntry(ColumnReader reader) {
+        reader.consume();
+        entryCount++;
+    }
+
+    /** Returns how many of the column chunk's {@code num_values} these rows have, which includes nulls and empty lists. */
+    long getEntryCount() {
+        return entryCount;
     }
 
     ParquetReader.Column getColumn() {
