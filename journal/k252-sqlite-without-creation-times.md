@@ -10,4 +10,4 @@ first write.
 
 **Test.** `WalOwnerTest.recordWithoutCreationTimesComparesInodeNumbers`. Only the tester's script used such a file system.
 
-**Cost.** There, a reused inode number is still not noticed.
+**Cost.** There, a reused inode number was still not noticed ([K286](k286-reused-inode-without-creation-times.md)).

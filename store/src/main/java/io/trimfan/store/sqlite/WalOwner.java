@@ -1,6 +1,8 @@
 package io.trimfan.store.sqlite;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -8,12 +10,16 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Records which database a write-ahead log belongs to, because SQLite applies it to any file of that name. The record
  * identifies both files, so it does not apply to a copy of the whole directory.
  */
 final class WalOwner {
+    private static final Logger logger = LoggerFactory.getLogger(WalOwner.class);
+
     private WalOwner() {}
 
     /** Call before the first connection to {@code file}. */
@@ -55,17 +61,40 @@ final class WalOwner {
         Files.setLastModifiedTime(Files.writeString(getRecordFile(file), ""), FileTime.fromMillis(0));
         boolean hasTimes =
                 !Files.getAttribute(getRecordFile(file), "creationTime").equals(FileTime.fromMillis(0));
+        writeRecord(file, hasTimes);
+    }
+
+    static void writeRecord(Path file, boolean hasTimes) throws IOException {
         Files.writeString(getRecordFile(file), createRecord(file, hasTimes));
         // Every user of the database must be able to read it, whatever this process's umask and user are.
         Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
         permissions.addAll(PosixFilePermissions.fromString("r--r--r--"));
         Files.setPosixFilePermissions(getRecordFile(file), permissions);
+        Files.deleteIfExists(getLinkFile(file));
+        if (!hasTimes) {
+            reserveInode(file);
+        }
+    }
+
+    /** A second link keeps a restored file from getting the inode number of the deleted database. */
+    private static void reserveInode(Path file) throws IOException {
+        try {
+            Files.createLink(getLinkFile(file), file.toRealPath());
+        } catch (FileAlreadyExistsException _) {
+            // Another process is opening the store too.
+        } catch (FileSystemException e) {
+            logger.warn(
+                    "Cannot create a hard link to {}. Delete its -wal and -shm files before you restore it: {}",
+                    file,
+                    e.toString());
+        }
     }
 
     /** The next log may reuse the inode number of a deleted one. */
     static void deleteStaleRecord(Path file) throws IOException {
         if (Files.exists(file) && Files.notExists(getWalFile(file)) && isDirectoryWritable(file)) {
             Files.deleteIfExists(getRecordFile(file));
+            Files.deleteIfExists(getLinkFile(file));
         }
     }
 
@@ -84,6 +113,10 @@ final class WalOwner {
 
     private static Path getWalFile(Path file) throws IOException {
         return Path.of(file.toFile().getCanonicalPath() + "-wal");
+    }
+
+    private static Path getLinkFile(Path file) throws IOException {
+        return Path.of(getRecordFile(file) + "-link");
     }
 
     private static Path getRecordFile(Path file) throws IOException {

@@ -12,7 +12,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the file system gives a new file the inode number of the one just deleted, as ext4 does, only its creation time differs. */
 class WalOwnerTest {
@@ -63,7 +62,7 @@ class WalOwnerTest {
 
     @Test
     void recordWithoutCreationTimesComparesInodeNumbers() throws IOException {
-        recordInodeNumbers();
+        WalOwner.writeRecord(file, /* hasTimes= */ false);
         WalOwner.checkOwner(file);
 
         Files.move(Files.copy(file, file.resolveSibling("copy")), file, REPLACE_EXISTING);
@@ -83,19 +82,22 @@ class WalOwnerTest {
     }
 
     @Test
-    @ExpectedToFail("K286: without creation times, a new file with the old inode number looks like the old file")
-    void restoredFileWithTheSameInodeNumberIsRefusedWithoutCreationTimes() throws IOException {
-        recordInodeNumbers();
-
-        Files.writeString(file, "restored rows");
+    void databaseThatIsDeletedAndRestoredIsRefusedWithoutCreationTimes() throws IOException {
+        WalOwner.writeRecord(file, /* hasTimes= */ false);
+        assertThat(Files.getAttribute(file, "unix:nlink")).isEqualTo(2);
+        recreateFile(file);
 
         assertThatThrownBy(() -> WalOwner.checkOwner(file)).hasMessageContaining("live.db-wal is the log of");
     }
 
-    private void recordInodeNumbers() throws IOException {
-        Files.writeString(
-                file.resolveSibling("live.db-wal-owner"),
-                Files.getAttribute(walFile, "unix:ino") + " " + Files.getAttribute(file, "unix:ino"));
+    @Test
+    void closedStoreKeepsNoLink() throws IOException {
+        WalOwner.writeRecord(file, /* hasTimes= */ false);
+        Files.delete(walFile);
+
+        WalOwner.deleteStaleRecord(file);
+
+        assertThat(file.getParent().toFile().list()).containsExactly("live.db");
     }
 
     private static void recreateFile(Path path) throws IOException {
