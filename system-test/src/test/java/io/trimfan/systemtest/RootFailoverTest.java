@@ -9,6 +9,7 @@ import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.client.ScoringClient;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.node.Role;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletionException;
@@ -32,7 +33,7 @@ class RootFailoverTest {
     private final AtomicLong responseCount = new AtomicLong();
 
     @Test
-    void pausedRootAndKilledRootCostNoResponse() {
+    void pausedRootAndKilledRootCostNoResponse() throws InterruptedException {
         try (TestCluster cluster =
                 TestCluster.start(1, spec -> spec.rootCount(2).replicaCount(1))) {
             LocalCluster processes = cluster.getProcesses();
@@ -44,22 +45,28 @@ class RootFailoverTest {
                                     processes.getClusterFile().roots())
                             .build();
                     ScheduledExecutorService threads = Executors.newScheduledThreadPool(CLIENT_THREAD_COUNT)) {
+                // Calls also reach a root that has not yet passed a health check, so traffic does not prove this.
+                assertThat(client.waitUntilReady(2, TestCluster.TIMEOUT)).isTrue();
                 for (int index = 0; index < CLIENT_THREAD_COUNT; index++) {
                     var _ = threads.scheduleWithFixedDelay(() -> sendRequest(client), 0, 2, MILLISECONDS);
                 }
                 waitForTraffic(cluster, "r0");
 
+                long hedgeCount = client.getCounts().hedgeCount();
                 processes.pauseNode("r0");
                 try {
-                    waitForEjection(client);
+                    await().atMost(TestCluster.TIMEOUT)
+                            .untilAsserted(() -> assertThat(client.getCounts().hedgeCount())
+                                    .as("hedges in %s, with failures %s", client.getCounts(), failures)
+                                    .isGreaterThan(hedgeCount));
+                    waitForOnlyRoot(client, processes, "r1");
                 } finally {
                     processes.resumeNode("r0");
                 }
-                assertThat(client.getCounts().hedgeCount()).isPositive();
                 waitForTraffic(cluster, "r0");
 
                 processes.killNode("r1");
-                waitForEjection(client);
+                waitForOnlyRoot(client, processes, "r0");
                 processes.restartNode("r1");
                 waitForTraffic(cluster, "r1");
             }
@@ -82,9 +89,11 @@ class RootFailoverTest {
         }
     }
 
-    private void waitForEjection(ScoringClient client) {
+    private void waitForOnlyRoot(ScoringClient client, LocalCluster processes, String rootId) {
         await().atMost(TestCluster.TIMEOUT)
-                .until(() -> client.getAvailableRoots().size() == 1);
+                .untilAsserted(() -> assertThat(client.getAvailableRoots())
+                        .extracting(InetSocketAddress::getPort)
+                        .containsExactly(processes.getNode(rootId).address().getPort()));
         long expectedCount = responseCount.get() + 200;
         await().atMost(TestCluster.TIMEOUT).until(() -> responseCount.get() >= expectedCount);
     }
