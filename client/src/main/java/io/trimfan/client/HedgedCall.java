@@ -3,6 +3,8 @@ package io.trimfan.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.grpc.ClientCall;
@@ -11,6 +13,7 @@ import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.SynchronizationContext;
+import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.client.RetryPolicy.Reason;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,6 +66,7 @@ final class HedgedCall<Q, R> {
     private final long deadlineNanos;
     private final Deadline timeout;
     private final int requestBytes;
+    private final Set<String> targetNames;
     private final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
     private final SynchronizationContext serializer = new SynchronizationContext((_, failure) ->
             result.completeExceptionally(Status.fromThrowable(failure).asRuntimeException()));
@@ -83,6 +87,9 @@ final class HedgedCall<Q, R> {
         this.scheduler = scheduler;
         timeout = Deadline.after(call.timeout().toNanos(), NANOSECONDS);
         requestBytes = measureRequest(call);
+        targetNames = call.request() instanceof ScoreRequest request
+                ? ImmutableSet.copyOf(Iterables.concat(request.getModelsList(), request.getPartitionsList()))
+                : Set.of();
         Deadline inherited = context.getDeadline();
         deadlineNanos = Math.clamp(
                 inherited == null ? Long.MAX_VALUE : inherited.timeRemaining(NANOSECONDS),
@@ -140,7 +147,7 @@ final class HedgedCall<Q, R> {
             // If the root itself has stalled, none of its connections answers, so it gets no hedge to add to its load.
             attempt.connection.getRoot().getConnections().forEach(other -> other.ejectIfSilentSince(silenceStartNanos));
         }
-        if (policy.isUnusuallySlow(ageNanos, deadlineNanos)) {
+        if (policy.isUnusuallySlow(ageNanos, deadlineNanos, targetNames)) {
             tryAnotherAttempt(wasEjected && attempt.connection.isProbeOverdue() ? Reason.STALLED : Reason.SLOW);
         }
         if (attempt == attempts.getLast() && hasTimeForAttempt()) {
@@ -221,7 +228,7 @@ final class HedgedCall<Q, R> {
         long now = System.nanoTime();
         Root root = winner.connection.getRoot();
         root.recordLatency(now - winner.startNanos, deadlineNanos);
-        policy.recordLatency(now - winner.startNanos, deadlineNanos);
+        policy.recordLatency(now - winner.startNanos, deadlineNanos, targetNames);
         degradedResponses.keySet().forEach(Root::addStrike);
         root.clearStrikes();
         for (Attempt loser : listOpenAttempts()) {

@@ -1,5 +1,9 @@
 package io.trimfan.client;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -26,7 +30,11 @@ final class RetryPolicy {
 
     static final int MAX_ATTEMPT_COUNT = 3;
 
-    private final LatencyByDeadline latency = new LatencyByDeadline();
+    private static final int MAX_TARGET_SET_COUNT = 1024;
+
+    // By the models and partitions that a request names, since each call to a slower model would look unusually slow.
+    private final LoadingCache<Set<String>, LatencyByDeadline> latencies =
+            CacheBuilder.newBuilder().maximumSize(MAX_TARGET_SET_COUNT).build(CacheLoader.from(LatencyByDeadline::new));
 
     // Guarded by this. The first budget applies in steady state, so it counts towards the bound on a leaf's bytes.
     private final HedgeBudget slowBudget;
@@ -50,16 +58,17 @@ final class RetryPolicy {
         failureBudget.recordRequest();
     }
 
-    void recordLatency(long latencyNanos, long deadlineNanos) {
-        latency.addSample(latencyNanos, deadlineNanos);
+    void recordLatency(long latencyNanos, long deadlineNanos, Set<String> targetNames) {
+        latencies.getUnchecked(targetNames).addSample(latencyNanos, deadlineNanos);
     }
 
     synchronized void recordDenial() {
         deniedCount++;
     }
 
-    boolean isUnusuallySlow(long elapsedNanos, long deadlineNanos) {
-        return elapsedNanos > latency.getUpperBoundNanos(/* deviationFactor= */ 4, deadlineNanos);
+    boolean isUnusuallySlow(long elapsedNanos, long deadlineNanos, Set<String> targetNames) {
+        return elapsedNanos
+                > latencies.getUnchecked(targetNames).getUpperBoundNanos(/* deviationFactor= */ 4, deadlineNanos);
     }
 
     synchronized boolean tryAcquireAttempt(Reason reason, int byteCount) {

@@ -19,6 +19,7 @@ import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.ChannelOption;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -125,7 +126,14 @@ final class RootConnection {
                     }
 
                     @Override
-                    public void onClose(Status status, Metadata trailers) {
+                    public void onClose(Status received, Metadata trailers) {
+                        // gRPC reports a write that races with the end of its connection as UNKNOWN.
+                        Status status =
+                                received.getCode() == Status.Code.UNKNOWN && received.getCause() instanceof IOException
+                                        ? Status.UNAVAILABLE
+                                                .withDescription(received.getDescription())
+                                                .withCause(received.getCause())
+                                        : received;
                         openCallCount.decrementAndGet();
                         boolean retryForbidden = "-1".equals(trailers.get(RETRY_PUSHBACK));
                         if (status.isOk() || status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {

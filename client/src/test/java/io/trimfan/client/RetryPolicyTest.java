@@ -2,13 +2,13 @@ package io.trimfan.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetryPolicyTest {
     private static final long MILLISECOND = 1_000_000;
@@ -42,8 +42,8 @@ class RetryPolicyTest {
     void onlyUnusualLatencyIsHedged(int minMillis, int maxMillis, int elapsedMillis, boolean expected) {
         new SplittableRandom(1)
                 .longs(200, minMillis * MILLISECOND, maxMillis * MILLISECOND)
-                .forEach(latencyNanos -> policy.recordLatency(latencyNanos, 120 * MILLISECOND));
-        assertThat(policy.isUnusuallySlow(elapsedMillis * MILLISECOND, 120 * MILLISECOND))
+                .forEach(latencyNanos -> policy.recordLatency(latencyNanos, 120 * MILLISECOND, Set.of()));
+        assertThat(policy.isUnusuallySlow(elapsedMillis * MILLISECOND, 120 * MILLISECOND, Set.of()))
                 .isEqualTo(expected);
     }
 
@@ -53,12 +53,14 @@ class RetryPolicyTest {
     void callsWithAnotherDeadlineDoNotChangeWhatIsSlow(int otherDeadlineMillis, int otherLatencyMillis) {
         long deadlineNanos = 1000 * MILLISECOND;
         for (int count = 0; count < 100; count++) {
-            policy.recordLatency(330 * MILLISECOND, deadlineNanos);
-            policy.recordLatency(otherLatencyMillis * MILLISECOND, otherDeadlineMillis * MILLISECOND);
+            policy.recordLatency(330 * MILLISECOND, deadlineNanos, Set.of());
+            policy.recordLatency(otherLatencyMillis * MILLISECOND, otherDeadlineMillis * MILLISECOND, Set.of());
         }
 
-        assertThat(policy.isUnusuallySlow(320 * MILLISECOND, deadlineNanos)).isFalse();
-        assertThat(policy.isUnusuallySlow(340 * MILLISECOND, deadlineNanos)).isTrue();
+        assertThat(policy.isUnusuallySlow(320 * MILLISECOND, deadlineNanos, Set.of()))
+                .isFalse();
+        assertThat(policy.isUnusuallySlow(340 * MILLISECOND, deadlineNanos, Set.of()))
+                .isTrue();
     }
 
     /** Every 20th request is slow. After a minute without hedges, all of those ask for one. */
@@ -95,7 +97,6 @@ class RetryPolicyTest {
 
     /** For 30 s, 100 calls per second go to a fast model, and 3 to a slow one. */
     @Test
-    @ExpectedToFail("K285: calls to all models share one latency estimate and one hedge budget")
     void hedgesAddAtMostTenPercentToTheCallsOfASlowerModel() {
         long deadlineNanos = 1000 * MILLISECOND;
         int slowCallCount = 0;
@@ -103,16 +104,17 @@ class RetryPolicyTest {
         for (int index = 1; index <= 3090; index++) {
             nowNanos += 10 * MILLISECOND;
             boolean isSlowModel = index % 34 == 0;
+            Set<String> models = Set.of(isSlowModel ? "slow" : "fast");
             long latencyNanos = (isSlowModel ? 400 : 5) * MILLISECOND;
             policy.recordRequest(SMALL_BYTES);
             if (isSlowModel) {
                 slowCallCount++;
-                if (policy.isUnusuallySlow(latencyNanos - MILLISECOND, deadlineNanos)
+                if (policy.isUnusuallySlow(latencyNanos - MILLISECOND, deadlineNanos, models)
                         && policy.tryAcquireAttempt(RetryPolicy.Reason.SLOW, SMALL_BYTES)) {
                     hedgeCount++;
                 }
             }
-            policy.recordLatency(latencyNanos, deadlineNanos);
+            policy.recordLatency(latencyNanos, deadlineNanos, models);
         }
 
         assertThat(hedgeCount).isLessThanOrEqualTo(slowCallCount / 10);

@@ -5,12 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.trimfan.api.v1.Ranking;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
+import io.trimfan.api.v1.ScoringGrpc;
 import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +31,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -365,6 +375,64 @@ class ScoringClientTest {
         while (paused.requestCount.get() == 0) {
             assertThat(client.score(request).join().getComplete()).isTrue();
         }
+    }
+
+    /** gRPC reports a write that races with the end of its connection as UNKNOWN. */
+    @Test
+    void callOnAConnectionThatHasJustClosedIsRetried() {
+        AtomicBoolean failsNextCall = new AtomicBoolean();
+        ClientInterceptor interceptor = new ClientInterceptor() {
+            @Override
+            public <Q, R> ClientCall<Q, R> interceptCall(
+                    MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+                boolean fails = method.equals(ScoringGrpc.getScoreMethod()) && failsNextCall.getAndSet(false);
+                return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+                    @Override
+                    public void start(Listener<R> listener, Metadata headers) {
+                        super.start(
+                                new SimpleForwardingClientCallListener<>(listener) {
+                                    @Override
+                                    public void onClose(Status status, Metadata trailers) {
+                                        super.onClose(
+                                                fails ? Status.UNKNOWN.withCause(new ClosedChannelException()) : status,
+                                                trailers);
+                                    }
+                                },
+                                headers);
+                    }
+                };
+            }
+        };
+        client = ScoringClient.builder(() -> Set.of(first.getAddress(), second.getAddress()))
+                .channelCustomizer(builder -> builder.intercept(interceptor))
+                .build();
+        await().atMost(TIMEOUT).until(() -> client.getAvailableRoots().size() == 2);
+        failsNextCall.set(true);
+
+        assertThat(client.score(REQUEST).join().getComplete()).isTrue();
+        assertThat(client.getCounts().retryCount()).isEqualTo(1);
+    }
+
+    @Test
+    void callToASlowerModelIsNotHedgedAtItsUsualLatency() {
+        connect(first, second);
+        ScoreRequest slowRequest = REQUEST.toBuilder().addModels("slow").build();
+        first.responseDelay = second.responseDelay = Duration.ofSeconds(3);
+        var _ = client.score(slowRequest).join();
+        first.responseDelay = second.responseDelay = Duration.ZERO;
+        for (int count = 0; count < 200; count++) {
+            var _ = client.score(REQUEST).join();
+        }
+        scheduler.timers.clear();
+        first.responseDelay = second.responseDelay = Duration.ofSeconds(1);
+
+        CompletableFuture<ScoreResponse> response = client.score(slowRequest);
+        await().atMost(TIMEOUT).until(() -> {
+            scheduler.fireTimers();
+            return response.isDone();
+        });
+
+        assertThat(client.getCounts().hedgeCount()).isZero();
     }
 
     private static long countCalledRoots(List<FakeRoot> roots) {
