@@ -24,13 +24,13 @@ import io.trimfan.registry.storage.Znodes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.Op;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RolloutAdminTest {
     @RegisterExtension
@@ -40,19 +40,25 @@ class RolloutAdminTest {
     private final RolloutAdmin admin = new RolloutAdmin(client);
 
     @Test
-    @ExpectedToFail("K284: a departure is compared with the deployment's last change, not the canary's start")
     void shareChangeDoesNotHideADepartedRoot() {
         try (RegistryClient root = REGISTRY.connectClient()) {
             root.registerRoot(new RootRecord("r0", "127.0.0.1:9"));
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> client.listRootIds().contains("r0"));
             admin.startUserCanary("click", Canary.selectUsers("2", 50, Canary.Mode.USERS), createRequest());
+            assertThat(admin.haveRootsChanged("click")).isFalse();
         }
         await().atMost(Duration.ofMinutes(1)).until(() -> admin.haveRootsChanged("click"));
 
         admin.startUserCanary("click", Canary.selectUsers("2", 1, Canary.Mode.USERS), createRequest());
 
         assertThat(admin.haveRootsChanged("click")).isTrue();
+        admin.changeThresholds("click", Map.of("min_requests", 50.0), false);
+        assertThat(admin.haveRootsChanged("click")).isTrue();
+
+        // Another mode starts the figures again.
+        admin.startUserCanary("click", Canary.selectUsers("2", 1, Canary.Mode.SHADOW), createRequest());
+        assertThat(admin.haveRootsChanged("click")).isFalse();
     }
 
     @Test

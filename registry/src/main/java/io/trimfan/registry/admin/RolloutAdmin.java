@@ -200,13 +200,13 @@ public final class RolloutAdmin {
         });
     }
 
-    /** Whether a root has registered or left since the deployment of {@code model} last changed. */
+    /** Whether a root has registered or left since the latest canary of {@code model} started. */
     public boolean haveRootsChanged(String model) {
         return session.runOperation(znodes -> {
             znodes.syncWithLeader();
             Stat roots = znodes.findStat(RegistryPaths.ROOTS);
-            Stat deployment = znodes.findStat(RegistryPaths.toDeploymentPath(model));
-            return roots != null && deployment != null && roots.getPzxid() > deployment.getMzxid();
+            Stat canaryStart = znodes.findStat(RegistryPaths.toModelPath(model));
+            return roots != null && canaryStart != null && roots.getPzxid() > canaryStart.getMzxid();
         });
     }
 
@@ -236,7 +236,11 @@ public final class RolloutAdmin {
     private Deployment updateDeployment(String model, BiFunction<Transaction, Deployment, Deployment> transition) {
         return runChange(transaction -> {
             checkDeployed(transaction.getTopology(), model);
-            Deployment deployment = transition.apply(transaction, transaction.getDeployment(model));
+            Deployment previous = transaction.getDeployment(model);
+            Deployment deployment = transition.apply(transaction, previous);
+            if (deployment.canary() != null && !deployment.canary().isSameTrial(previous.canary())) {
+                transaction.markCanaryStart(model);
+            }
             transaction.putDeployment(deployment);
             return deployment;
         });

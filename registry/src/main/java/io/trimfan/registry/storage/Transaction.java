@@ -97,6 +97,14 @@ public final class Transaction extends RecordReader {
         putRecord(RegistryPaths.toDeploymentVersion2Path(stored.model()), stored);
     }
 
+    /**
+     * Rewrites the model's empty znode, so that its modification zxid is that of this transaction. A command of an earlier
+     * release leaves an older zxid, which only makes the canary seem to have started earlier.
+     */
+    public void markCanaryStart(String model) {
+        operations.add(Op.setData(RegistryPaths.toModelPath(model), new byte[0], Znodes.ANY_VERSION));
+    }
+
     /** Only for a deployment that no node has seen, since a model's revision must never decrease. */
     public void deleteDeployment(String model) {
         Stream.of(RegistryPaths.toDeploymentVersion2Path(model), RegistryPaths.toDeploymentPath(model))
