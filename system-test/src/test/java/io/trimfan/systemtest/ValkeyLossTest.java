@@ -8,13 +8,18 @@ import io.trimfan.launcher.StoreSpec;
 import io.trimfan.node.Role;
 import io.trimfan.store.valkey.ExternalValkey;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A Valkey server loses writes while no root runs. A post's score is its {@code likes}. */
 class ValkeyLossTest {
+    private static final String CATALOG = """
+            {"features":[{"name":"likes","scope":"candidate","type":"int32"}]}""";
+
     @AutoClose
     private ExternalValkey valkey;
 
@@ -26,8 +31,7 @@ class ValkeyLossTest {
         valkey = new ExternalValkey(directory);
         cluster = TestCluster.start(
                 1, spec -> spec.replicaCount(1).featureStore(new StoreSpec.External(valkey.getUri())));
-        cluster.runCommand("catalog", "apply", cluster.writeFile("catalog.json", """
-                {"features":[{"name":"likes","scope":"candidate","type":"int32"}]}"""));
+        cluster.runCommand("catalog", "apply", cluster.writeFile("catalog.json", CATALOG));
         cluster.runCommand("model", "publish", "click", "--version=1", cluster.writeFile("model.json", """
                 {"format":"linear","terms":[{"feature":"likes","weight":1}]}"""));
         cluster.runCommand("model", "deploy", "click", "--version=1", "--partitions=p0");
@@ -75,6 +79,41 @@ class ValkeyLossTest {
         cluster.runCommand("features", "restore", backup);
         startRoot();
         awaitScore(3);
+    }
+
+    @Test
+    void commandsWithoutARootRecordTheirWritesAndDuplicateNoUncheckedStore(@TempDir Path directory) throws IOException {
+        valkey = new ExternalValkey(directory);
+        cluster = TestCluster.start(
+                1, spec -> spec.replicaCount(1).featureStore(new StoreSpec.External(valkey.getUri())));
+        cluster.getProcesses().stopNode("r0");
+        Path catalog = cluster.writeFile("catalog.json", CATALOG);
+        Path rows = cluster.writeFile("likes.csv", "id,likes\n1,1\n2,2\n");
+        Object[] load = {"features", "load", rows, "--scope=candidate", "--catalog", catalog};
+        Object[] delete = {"features", "delete", 1, "--scope=candidate"};
+        cluster.runCommand(load);
+        for (Object[] change : List.of(delete, load)) {
+            Path oldData = valkey.copyData();
+            cluster.runCommand(change);
+            valkey.restartWithData(oldData);
+            assertThat(cluster.tryCommand(change).toString()).contains("lacks acknowledged writes");
+            cluster.runCommand("admin", "accept-store-restore");
+        }
+
+        List.of("registry-1", "registry-2", "registry-3").forEach(cluster.getProcesses()::killNode);
+        Path backup = directory.resolve("features-backup");
+        Path copy = directory.resolve("copy.db");
+        for (Cli.Result refusal : List.of(
+                cluster.tryCommand("features", "backup", backup),
+                cluster.tryCommand("features", "copy", "--from", valkey.getUri(), "--to", "sqlite:" + copy))) {
+            assertThat(refusal.exitCode()).isNotZero();
+            assertThat(refusal.toString()).contains("--allow-unchecked");
+        }
+        assertThat(List.of(backup, copy)).noneMatch(Files::exists);
+        for (Object[] command :
+                List.of(load, delete, new Object[] {"features", "backup", backup, "--allow-unchecked"})) {
+            assertThat(cluster.runCommand(command).toString()).contains("Warning: cannot check");
+        }
     }
 
     private Cli.Result loadLikes(int likes) {

@@ -2,6 +2,7 @@ package io.trimfan.cli.features;
 
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.cli.option.StoreSelection;
+import io.trimfan.cli.option.UncheckedOption;
 import io.trimfan.ingest.transfer.EntityCounts;
 import io.trimfan.ingest.transfer.StoreTransfer;
 import java.nio.file.Path;
@@ -19,11 +20,14 @@ final class BackupCommand implements Runnable {
     private StoreSelection store;
 
     @Mixin
+    private UncheckedOption unchecked;
+
+    @Mixin
     private OutputOption output;
 
     @Override
     public void run() {
-        store.compareWithRegistry();
+        store.getCluster().compareStoreWithRegistry(store.getUri(), unchecked.isAllowed());
         EntityCounts counts = StoreTransfer.createBackup(store.getUri(), directory, store.loadCredentials());
         output.printResult(counts, () -> output.printLine("Saved and verified %s.", counts));
     }

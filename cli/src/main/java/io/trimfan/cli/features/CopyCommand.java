@@ -2,6 +2,7 @@ package io.trimfan.cli.features;
 
 import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
+import io.trimfan.cli.option.UncheckedOption;
 import io.trimfan.ingest.transfer.EntityCounts;
 import io.trimfan.ingest.transfer.StoreMove;
 import io.trimfan.ingest.transfer.StoreTransfer;
@@ -47,6 +48,9 @@ final class CopyCommand implements Runnable {
     private ClusterOption cluster;
 
     @Mixin
+    private UncheckedOption unchecked;
+
+    @Mixin
     private OutputOption output;
 
     @Override
@@ -55,7 +59,7 @@ final class CopyCommand implements Runnable {
         Credentials targetCredentials = cluster.loadStoreCredentials(targetUri, targetCredentialsFile);
         String source = cluster.withholdStorePassword(sourceUri);
         String target = cluster.withholdStorePassword(targetUri);
-        cluster.compareStoreWithRegistry(source);
+        cluster.compareStoreWithRegistry(source, unchecked.isAllowed());
         EntityCounts counts = keepsSourceWritable
                 ? StoreTransfer.copyStores(List.of(source), sourceCredentials, target, targetCredentials)
                 : StoreMove.moveStore(source, sourceCredentials, target, targetCredentials);

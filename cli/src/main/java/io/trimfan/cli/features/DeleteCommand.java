@@ -6,6 +6,7 @@ import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.io.Closer;
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.change.ChangeOutcome;
@@ -86,7 +87,9 @@ final class DeleteCommand implements Callable<Integer> {
         if (files.isEmpty() && eventTime.getColumn() != null) {
             throw invalidArgument("--event-time-column requires --file");
         }
-        try (FeatureStore store = target.openExistingStore()) {
+        try (FeatureStore store = target.openExistingStore();
+                Closer closer = Closer.create()) {
+            target.startWitness(store, /* allowsUnchecked= */ true, closer);
             Result result = files.isEmpty() ? deleteIds(store) : deleteFileRows(store);
             output.printResult(result, () -> {
                 output.printLine(

@@ -64,6 +64,7 @@ final class GetCommand implements Callable<Integer> {
     }
 
     private Row fetchRow() {
+        source.compareWithRegistry();
         try (FeatureStore store = source.openExistingStore()) {
             Row row = awaitResult(store.fetchRows(source.getScope(), new long[] {id}))[0];
             if (row == null) {

@@ -128,8 +128,8 @@ final class LoadCommand implements Callable<Integer> {
         try (FeatureStore store = dryRun ? null : target.openStore();
                 Closer closer = Closer.create();
                 ProgressBar progressBar = new ProgressBar(command.commandLine())) {
-            if (store != null && catalogFile == null) {
-                target.startWitness(store, closer);
+            if (store != null) {
+                target.startWitness(store, /* allowsUnchecked= */ catalogFile != null, closer);
             }
             summary = FeatureLoader.loadFiles(
                     files.getPaths(), catalog, options, store, this::selectRowsPerSecond, progressBar);

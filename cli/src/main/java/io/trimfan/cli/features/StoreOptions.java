@@ -1,6 +1,7 @@
 package io.trimfan.cli.features;
 
 import com.google.common.io.Closer;
+import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.StoreSelection;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.Canary;
@@ -10,9 +11,7 @@ import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;
 import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.admin.RolloutAdmin;
-import io.trimfan.root.CommitWitness;
 import io.trimfan.store.FeatureStore;
-import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.StoreUri;
 import java.util.List;
 import java.util.stream.Stream;
@@ -32,8 +31,11 @@ final class StoreOptions {
         return scope;
     }
 
-    FeatureStore openExistingStore() {
+    void compareWithRegistry() {
         store.compareWithRegistry();
+    }
+
+    FeatureStore openExistingStore() {
         return FeatureStore.open(StoreUri.checkExists(store.getUri()), store.loadCredentials());
     }
 
@@ -66,14 +68,9 @@ final class StoreOptions {
         return store.getUri().equals(store.getCluster().readClusterFile().featureStore());
     }
 
-    /** Starts a {@link CommitWitness}, which {@code closer} stops, if {@code openStore} is the cluster's and needs one. */
-    void startWitness(FeatureStore openStore, Closer closer) {
-        CommitTracker tracker = openStore.findCommitTracker();
-        if (tracker != null && isClusterStore()) {
-            RegistryClient client = store.getCluster().connectRegistry();
-            var _ = closer.register(client::close);
-            var _ = closer.register(CommitWitness.start(client.getSession(), tracker)::close);
-        }
+    /** See {@link ClusterOption#startWitness}. */
+    void startWitness(FeatureStore openStore, boolean allowsUnchecked, Closer closer) {
+        store.getCluster().startWitness(openStore, allowsUnchecked, closer);
     }
 
     Catalog fetchCatalog() {

@@ -1,5 +1,6 @@
 package io.trimfan.cli.option;
 
+import com.google.common.io.Closer;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.node.Credentials;
@@ -73,13 +74,13 @@ public final class ClusterOption {
     /**
      * If {@code storeUri} is the cluster's Valkey or Redis server and lacks the commit that the registry has recorded, notes
      * that in the server, which every later connection then finds regressed. Throws if the comparison or the note fails.
+     *
+     * @param allowsUnchecked whether a registry that cannot be read only causes a warning
      */
-    public void compareStoreWithRegistry(String storeUri) {
-        String storeName = file == null ? null : StoreUri.findTrackedStoreName(storeUri);
-        if (storeName != null
-                && storeName.equals(
-                        StoreUri.findTrackedStoreName(readClusterFile().featureStore()))) {
-            findRecordedPosition(storeName).ifPresent(position -> {
+    public void compareStoreWithRegistry(String storeUri, boolean allowsUnchecked) {
+        String storeName = StoreUri.findTrackedStoreName(storeUri);
+        if (storeName != null && isClusterStore(storeName)) {
+            findRecordedPosition(storeName, allowsUnchecked).ifPresent(position -> {
                 try (FeatureStore store = FeatureStore.open(storeUri)) {
                     CommitTracker tracker = Objects.requireNonNull(store.findCommitTracker());
                     tracker.requirePosition(position);
@@ -89,16 +90,55 @@ public final class ClusterOption {
         }
     }
 
-    /** An operator must be able to inspect and back up the store while the registry is down. */
-    private Optional<Position> findRecordedPosition(String storeName) {
+    /**
+     * Starts a {@link CommitWitness}, which {@code closer} stops, if {@code store} is the cluster's Valkey or Redis server.
+     *
+     * @param allowsUnchecked whether a registry that cannot be read only causes a warning
+     */
+    public void startWitness(FeatureStore store, boolean allowsUnchecked, Closer closer) {
+        CommitTracker tracker = store.findCommitTracker();
+        if (tracker == null || !isClusterStore(tracker.getStoreName())) {
+            return;
+        }
+        try {
+            RegistryClient client = connectRegistry();
+            var _ = closer.register(client::close);
+            var _ = closer.register(CommitWitness.start(client.getSession(), tracker)::close);
+        } catch (TrimfanException e) {
+            if (!allowsUnchecked) {
+                throw e;
+            }
+            warnOfUncheckedStore(e);
+        }
+    }
+
+    private boolean isClusterStore(String storeName) {
+        return file != null
+                && storeName.equals(
+                        StoreUri.findTrackedStoreName(readClusterFile().featureStore()));
+    }
+
+    private Optional<Position> findRecordedPosition(String storeName, boolean allowsUnchecked) {
         try (RegistryClient client = connectRegistry()) {
             return CommitWitness.findRecordedPosition(client.getSession(), storeName);
         } catch (TrimfanException e) {
-            command.commandLine()
-                    .getErr()
-                    .println("Warning: cannot check the feature store for lost writes: " + e.getMessage());
+            if (!allowsUnchecked) {
+                throw new TrimfanException(
+                        e.getCode(),
+                        e,
+                        "cannot check the feature store for lost writes: %s. Try again when the registry can be read, or pass %s",
+                        e.getMessage(),
+                        UncheckedOption.NAME);
+            }
+            warnOfUncheckedStore(e);
             return Optional.empty();
         }
+    }
+
+    private void warnOfUncheckedStore(TrimfanException cause) {
+        command.commandLine()
+                .getErr()
+                .println("Warning: cannot check the feature store for lost writes: " + cause.getMessage());
     }
 
     public RegistryClient connectRegistry() {

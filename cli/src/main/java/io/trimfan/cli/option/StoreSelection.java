@@ -25,9 +25,9 @@ public final class StoreSelection {
         return cluster.loadStoreCredentials(getUri(), credentialsFile);
     }
 
-    /** See {@link ClusterOption#compareStoreWithRegistry}. */
+    /** See {@link ClusterOption#compareStoreWithRegistry}. An operator must be able to inspect the store while the registry is down. */
     public void compareWithRegistry() {
-        cluster.compareStoreWithRegistry(getUri());
+        cluster.compareStoreWithRegistry(getUri(), /* allowsUnchecked= */ true);
     }
 
     public String getUri() {
