@@ -6,6 +6,7 @@ import io.trimfan.root.fetch.CacheEntry.State;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.IntStream;
@@ -177,7 +178,7 @@ final class RowIndex {
                                 ttlEnd,
                                 STATES[((int) extent & (TTL_FLAG - 1)) - 1],
                                 (int) use >>> 16,
-                                (int) (extent >>> 4) & MAX_SHAPE_INDEX,
+                                getShapeIndex(extent),
                                 (int) (use >>> 32),
                                 (int) (extent >>> 20) * OFFSET_ALIGNMENT & (OFFSET_LIMIT - 1),
                                 (int) (extent >>> 39));
@@ -250,9 +251,42 @@ final class RowIndex {
     void removeDescriptor(long id) {
         int position = findPosition(id);
         if (position >= 0) {
-            long stamp = lock.writeLock();
-            words[getWordIndex(position) + EXTENT] = 0;
-            lock.unlockWrite(stamp);
+            removeEntry(position);
+        }
+    }
+
+    private void removeEntry(int position) {
+        long stamp = lock.writeLock();
+        words[getWordIndex(position) + EXTENT] = 0;
+        lock.unlockWrite(stamp);
+    }
+
+    /** Returns the up to {@code maxCount} shape indexes whose entries were used most recently. */
+    BitSet findRecentShapes(int maxCount, long nowNanos) {
+        long[] idleNanosByShape = new long[MAX_SHAPE_INDEX + 1];
+        Arrays.fill(idleNanosByShape, Long.MAX_VALUE);
+        for (int position = 0; position < bucketCount * WAY_COUNT; position++) {
+            if (!isEmpty(position)) {
+                int shapeIndex = getShapeIndex(words[getWordIndex(position) + EXTENT]);
+                idleNanosByShape[shapeIndex] = Math.min(idleNanosByShape[shapeIndex], getIdleNanos(position, nowNanos));
+            }
+        }
+        BitSet shapeIndexes = new BitSet();
+        IntStream.rangeClosed(0, MAX_SHAPE_INDEX)
+                .filter(shapeIndex -> idleNanosByShape[shapeIndex] != Long.MAX_VALUE)
+                .boxed()
+                .sorted(Comparator.comparingLong(shapeIndex -> idleNanosByShape[shapeIndex]))
+                .limit(maxCount)
+                .forEach(shapeIndexes::set);
+        return shapeIndexes;
+    }
+
+    /** Removes the entries whose shape is not among {@code shapeIndexes}. */
+    void retainShapes(BitSet shapeIndexes) {
+        for (int position = 0; position < bucketCount * WAY_COUNT; position++) {
+            if (!isEmpty(position) && !shapeIndexes.get(getShapeIndex(words[getWordIndex(position) + EXTENT]))) {
+                removeEntry(position);
+            }
         }
     }
 
@@ -300,6 +334,10 @@ final class RowIndex {
 
     private static int getWordIndex(int position) {
         return PADDING + position * WORD_COUNT;
+    }
+
+    private static int getShapeIndex(long extent) {
+        return (int) (extent >>> 4) & MAX_SHAPE_INDEX;
     }
 
     private static long toTick(long nanos) {

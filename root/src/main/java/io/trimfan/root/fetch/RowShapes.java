@@ -15,6 +15,7 @@ final class RowShapes {
             List<GroupLayout> layouts, Set<String> staleGroups, Map<GroupLayout, BitSet> retainedIndexes) {}
 
     private final Map<Shape, Integer> indexByShape = new HashMap<>();
+    private final BitSet usedIndexes = new BitSet();
     private volatile Row[] examples = new Row[16];
 
     int getCount() {
@@ -24,12 +25,28 @@ final class RowShapes {
     int addShape(Row row) {
         return indexByShape.computeIfAbsent(
                 new Shape(row.getLayouts(), row.getStaleGroups(), row.getRetainedIndexes()), _ -> {
-                    int index = getCount() + 1;
+                    int index = usedIndexes.nextClearBit(1);
+                    usedIndexes.set(index);
                     Row[] newExamples = index < examples.length ? examples : Arrays.copyOf(examples, 2 * index);
                     newExamples[index] = row.withoutValues();
                     examples = newExamples;
                     return index;
                 });
+    }
+
+    /** Returns a copy with only the shapes of {@code shapeIndexes}, which keep their numbers. It reuses the other numbers. */
+    RowShapes selectShapes(BitSet shapeIndexes) {
+        RowShapes selected = new RowShapes();
+        Row[] selectedExamples = new Row[examples.length];
+        indexByShape.forEach((shape, index) -> {
+            if (shapeIndexes.get(index)) {
+                selected.indexByShape.put(shape, index);
+                selected.usedIndexes.set(index);
+                selectedExamples[index] = examples[index];
+            }
+        });
+        selected.examples = selectedExamples;
+        return selected;
     }
 
     Row getExample(int shapeIndex) {

@@ -10,6 +10,7 @@ import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.root.fetch.RowIndex.Descriptor;
 import io.trimfan.root.fetch.SlabRing.Slab;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -27,18 +28,21 @@ final class RowTable {
      */
     private static final int INDEX_DIVISOR = 5;
     private static final int ABSENT_SHAPE_INDEX = 0;
-    /** Combinations of stale groups must not use up the shape indexes, which would clear the table. */
+    /** Combinations of stale groups must not use up the shape indexes, which would evict rows. */
     private static final int MAX_ADVANCING_SHAPE_COUNT = RowIndex.MAX_SHAPE_INDEX / 2;
+    /** Evicting shapes scans the index, so it frees a quarter of the shape indexes at once. */
+    private static final int MAX_RETAINED_SHAPE_COUNT = RowIndex.MAX_SHAPE_INDEX / 4 * 3;
 
     private static final long MAX_POPULAR_IDLE_NANOS = SECONDS.toNanos(120);
 
-    /** What descriptors refer to by number. It is replaced, and the index cleared, when the numbers run out. */
+    /** What descriptors refer to by number. It is replaced before a number is reused, so that a concurrent read notices. */
     private static final class Storage {
-        final RowShapes shapes = new RowShapes();
+        final RowShapes shapes;
         final SlabRing ring;
 
-        Storage(long ringCapacityBytes) {
-            ring = new SlabRing(ringCapacityBytes);
+        Storage(RowShapes shapes, SlabRing ring) {
+            this.shapes = shapes;
+            this.ring = ring;
         }
     }
 
@@ -53,7 +57,7 @@ final class RowTable {
     RowTable(long capacityBytes) {
         index = new RowIndex(capacityBytes / INDEX_DIVISOR);
         ringCapacityBytes = capacityBytes - capacityBytes / INDEX_DIVISOR;
-        storage = new Storage(ringCapacityBytes);
+        storage = new Storage(new RowShapes(), new SlabRing(ringCapacityBytes));
     }
 
     /** Returns each ID's entry, or null, and records its use. Reads no row's bytes. */
@@ -85,8 +89,11 @@ final class RowTable {
     }
 
     synchronized void putEntry(long id, int shard, CacheEntry entry, long nowNanos) {
-        if (storage.shapes.getCount() == RowIndex.MAX_SHAPE_INDEX || storage.ring.getSequence() == Integer.MAX_VALUE) {
+        if (storage.ring.getSequence() == Integer.MAX_VALUE) {
             clear();
+        }
+        if (storage.shapes.getCount() == RowIndex.MAX_SHAPE_INDEX) {
+            evictShapes(nowNanos);
         }
         if (entry.row() == null) {
             index.putDescriptor(
@@ -120,9 +127,17 @@ final class RowTable {
         index.putDescriptor(id, storeValues(id, row, descriptor, nowNanos), nowNanos);
     }
 
+    /** Removes the least recently used shapes, and their rows. */
+    @GuardedBy("this")
+    private void evictShapes(long nowNanos) {
+        BitSet retainedShapes = index.findRecentShapes(MAX_RETAINED_SHAPE_COUNT, nowNanos);
+        index.retainShapes(retainedShapes);
+        storage = new Storage(storage.shapes.selectShapes(retainedShapes), storage.ring);
+    }
+
     private synchronized void clear() {
         index.clear();
-        storage = new Storage(ringCapacityBytes);
+        storage = new Storage(new RowShapes(), new SlabRing(ringCapacityBytes));
     }
 
     synchronized void removeEntry(long id) {

@@ -46,7 +46,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bits of a row's ID select the features that its write omitted, while all were retired. */
 class OmissionResolverTest {
@@ -77,6 +76,12 @@ class OmissionResolverTest {
         assertThat(fetchRows().stream().map(Row::getBytes))
                 .containsExactlyElementsOf(
                         Arrays.stream(storedRows).map(Row::getBytes).toList());
+    }
+
+    @Test
+    void layoutsOfIncompleteRowsAreBounded() {
+        // The layout of the complete row, and the omitting one.
+        assertThat(fetchRows().stream().map(Row::getLayouts).distinct()).hasSize(2);
     }
 
     @Test
@@ -124,17 +129,28 @@ class OmissionResolverTest {
     }
 
     @Test
-    @ExpectedToFail("K244: each set of retained values is a shape, and a table is emptied when it has 65,535")
     void manySetsOfOmissionsDoNotEmptyTheCache() {
-        RowTable table = new RowTable(64 << 20);
-        for (int id = 0; id <= RowIndex.MAX_SHAPE_INDEX; id++) {
-            Row row = storedRows[1].withRetainedIndexes(
-                    Map.of(storedRows[1].getLayout(0), BitSet.valueOf(new long[] {id})));
-            table.putEntry(id, 0, new CacheEntry(row, 0, CacheEntry.State.TRACKED, CacheEntry.NO_TTL), 0);
+        RowTable table = new RowTable(128 << 20);
+        GroupLayout layout = storedRows[1].getLayout(0);
+        long[] ids = LongStream.range(0, 2 * RowIndex.MAX_SHAPE_INDEX).toArray();
+        long[] popularIds = {0};
+        for (long id : ids) {
+            long nowNanos = id * 1_000_000;
+            Row row = storedRows[1].withRetainedIndexes(Map.of(layout, BitSet.valueOf(new long[] {id})));
+            table.putEntry(id, 0, new CacheEntry(row, nowNanos, CacheEntry.State.TRACKED, CacheEntry.NO_TTL), nowNanos);
+            assertThat(table.findEntries(popularIds, new FeedCoverage(1), nowNanos))
+                    .doesNotContainNull();
         }
 
-        assertThat(Arrays.stream(table.findEntries(IDS, new FeedCoverage(1), 0)))
-                .anyMatch(Objects::nonNull);
+        CacheEntry[] entries = table.findEntries(ids, new FeedCoverage(1), ids.length * 1_000_000L);
+        assertThat(Arrays.stream(entries, ids.length - 40_000, ids.length).filter(Objects::isNull))
+                .isEmpty();
+        // Each row has its own shape, so this bounds the shapes, and finds a row whose shape index was reused.
+        assertThat(IntStream.range(0, ids.length).filter(id -> entries[id] != null))
+                .hasSizeLessThanOrEqualTo(RowIndex.MAX_SHAPE_INDEX)
+                .allMatch(id ->
+                        entries[id].row().getRetainedIndexes().equals(Map.of(layout, BitSet.valueOf(new long[] {id})))
+                                && Arrays.equals(copyBytes(entries[id].row()), storedRows[1].getBytes()));
     }
 
     @Test
@@ -183,6 +199,12 @@ class OmissionResolverTest {
             assertThat(writePayload(actual)).isEqualTo(writePayload(expected));
             assertThat(writeReusePayload(actual)).isEqualTo(writeReusePayload(expected));
         }
+    }
+
+    private static byte[] copyBytes(Row row) {
+        byte[] bytes = new byte[row.getByteSize()];
+        row.copyTo(bytes, 0);
+        return bytes;
     }
 
     private static Projection projectRows(List<Row> rows, List<Feature> readFeatures) {
