@@ -1,5 +1,7 @@
 package io.trimfan.registryserver;
 
+import io.trimfan.registry.storage.CommitReports;
+import io.trimfan.registry.storage.EpochReports;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.zookeeper.KeeperException.NoNodeException;
@@ -7,16 +9,26 @@ import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the heap that one directory of registrations takes. Only the leader's thread that prepares writes accesses it. */
+/** Bounds the heap that one {@link Category} of the znodes that nodes create takes. Only the leader's thread that prepares writes accesses it. */
 final class RegistrationBudget {
-    static final long MAX_BYTES = 32 << 20;
+    private static final long MAX_REGISTRATION_BYTES = 32 << 20;
+    private static final long MAX_REPORT_BYTES = 4 << 20;
 
     /** Covers a znode's objects, and an ACL of the size that a node may choose. */
     private static final int ZNODE_OVERHEAD_BYTES = 1024;
 
     private record Creation(long zxid, long byteCount) {}
 
-    private final String directory;
+    /** Reports have their own budget, so that a directory full of registrations does not hide a loss of changes. */
+    record Category(String directory, boolean isReport) {
+        static Category of(String path) {
+            int separatorIndex = path.lastIndexOf('/');
+            return new Category(path.substring(0, separatorIndex), isReportName(path.substring(separatorIndex + 1)));
+        }
+    }
+
+    private final Category category;
+    private final long maxBytes;
 
     /** The tree does not have these yet. One that fails is dropped too, since its error is a transaction. */
     private final Deque<Creation> pendingCreations = new ArrayDeque<>();
@@ -27,18 +39,19 @@ final class RegistrationBudget {
     /** The tree's last transaction when {@code storedBytes} was measured. */
     private long measuredZxid = -1;
 
-    RegistrationBudget(String directory) {
-        this.directory = directory;
+    RegistrationBudget(Category category) {
+        this.category = category;
+        maxBytes = category.isReport() ? MAX_REPORT_BYTES : MAX_REGISTRATION_BYTES;
     }
 
     /** Returns whether transaction {@code zxid} may create {@code path}, which replaces any znode that {@code tree} has there. */
     boolean tryReserveZnode(DataTree tree, long zxid, String path, byte @Nullable [] data) {
         long byteCount = estimateBytes(path, data);
         // The sum only overestimates between measurements, so most creations need none.
-        if (measuredZxid == -1 || storedBytes + pendingBytes + byteCount > MAX_BYTES) {
+        if (measuredZxid == -1 || storedBytes + pendingBytes + byteCount > maxBytes) {
             measureDirectory(tree);
         }
-        if (storedBytes + pendingBytes + byteCount - measureZnode(tree, path) > MAX_BYTES) {
+        if (storedBytes + pendingBytes + byteCount - measureZnode(tree, path) > maxBytes) {
             return false;
         }
         pendingCreations.add(new Creation(zxid, byteCount));
@@ -57,12 +70,17 @@ final class RegistrationBudget {
             pendingBytes -= pendingCreations.removeFirst().byteCount();
         }
         try {
-            storedBytes = tree.getChildren(directory, null, null).stream()
-                    .mapToLong(name -> measureZnode(tree, directory + "/" + name))
+            storedBytes = tree.getChildren(category.directory(), null, null).stream()
+                    .filter(name -> isReportName(name) == category.isReport())
+                    .mapToLong(name -> measureZnode(tree, category.directory() + "/" + name))
                     .sum();
         } catch (NoNodeException _) {
             storedBytes = 0;
         }
+    }
+
+    private static boolean isReportName(String znodeName) {
+        return EpochReports.isReport(znodeName) || CommitReports.isReport(znodeName);
     }
 
     private static long measureZnode(DataTree tree, String path) {

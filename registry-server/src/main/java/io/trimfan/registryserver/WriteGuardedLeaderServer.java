@@ -28,7 +28,7 @@ final class WriteGuardedLeaderServer extends LeaderZooKeeperServer {
 
     private static final int MAX_ACL_ID_LENGTH = 128;
 
-    private final Map<String, RegistrationBudget> budgetByDirectory = new HashMap<>();
+    private final Map<RegistrationBudget.Category, RegistrationBudget> budgetByCategory = new HashMap<>();
 
     WriteGuardedLeaderServer(FileTxnSnapLog log, QuorumPeer peer, ZKDatabase database) throws IOException {
         super(log, peer, database);
@@ -61,8 +61,8 @@ final class WriteGuardedLeaderServer extends LeaderZooKeeperServer {
     public void checkQuota(String path, byte @Nullable [] lastData, byte @Nullable [] data, int type)
             throws QuotaExceededException {
         if (type == OpCode.create && AccessPolicy.isRegistrationPath(path)) {
-            RegistrationBudget budget = budgetByDirectory.computeIfAbsent(
-                    path.substring(0, path.lastIndexOf('/')), RegistrationBudget::new);
+            RegistrationBudget budget =
+                    budgetByCategory.computeIfAbsent(RegistrationBudget.Category.of(path), RegistrationBudget::new);
             if (!budget.tryReserveZnode(getZKDatabase().getDataTree(), getZxid(), path, data)) {
                 throw new QuotaExceededException(path);
             }

@@ -17,6 +17,8 @@ import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
+import io.trimfan.registry.storage.CommitReports;
+import io.trimfan.registry.storage.EpochReports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three real registry members with tokens and TLS. */
 class RegistrySecurityTest {
@@ -157,6 +160,66 @@ class RegistrySecurityTest {
         } finally {
             node.close();
         }
+    }
+
+    @Test
+    void reportsHaveTheirOwnLimit() throws Exception {
+        ZooKeeper filler = connectZooKeeper(Role.NODE);
+        try (RegistryClient node = connectClient(loadCredentials().selectRoles(Role.NODE))) {
+            fillLeafDirectory(filler, "p");
+            node.getSession().runOperation(znodes -> {
+                EpochReports.createReport(znodes, "lost-cluster", 7);
+                assertThat(EpochReports.listEpochs(znodes, "lost-cluster")).containsExactly(7L);
+                return EpochReports.deleteReport(znodes, "lost-cluster", 7);
+            });
+            for (long commitCount : new long[] {1, 2}) {
+                CommitReports.Report report = new CommitReports.Report(1, commitCount);
+                boolean isAdvanced =
+                        node.getSession().runOperation(znodes -> CommitReports.advanceReport(znodes, "store", report));
+                assertThat(isAdvanced).isTrue();
+            }
+
+            assertThat(fillLeafDirectory(filler, "@commit@")).isBetween(3_000_000L, 4L << 20);
+        } finally {
+            filler.close();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("K321: ZooKeeper has no limit on the watches of a session")
+    void watchesAreLimitedInSize() throws Exception {
+        ZooKeeper node = connectZooKeeper(Role.NODE);
+        try {
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 40; index++) {
+                            node.exists("/" + index + "x".repeat(1_000_000), true);
+                        }
+                    })
+                    .isInstanceOf(KeeperException.class);
+        } finally {
+            node.close();
+        }
+    }
+
+    /** Creates ephemeral znodes until even an empty one is refused, and returns the size of their data. */
+    private static long fillLeafDirectory(ZooKeeper client, String namePrefix) throws Exception {
+        long byteCount = 0;
+        for (int index = 0, size = 1_000_000; index < 100; index++) {
+            try {
+                client.create(
+                        "/trimfan/leaves/" + namePrefix + index,
+                        new byte[size],
+                        Ids.OPEN_ACL_UNSAFE,
+                        CreateMode.EPHEMERAL);
+                byteCount += size;
+            } catch (KeeperException.QuotaExceededException _) {
+                if (size == 0) {
+                    return byteCount;
+                }
+                size /= 2;
+            }
+        }
+        throw new AssertionError("no limit applied to " + byteCount + " bytes with namePrefix=" + namePrefix);
     }
 
     @Test

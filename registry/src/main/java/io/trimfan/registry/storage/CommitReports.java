@@ -31,6 +31,10 @@ public final class CommitReports {
 
     private CommitReports() {}
 
+    public static boolean isReport(String znodeName) {
+        return znodeName.startsWith(PREFIX);
+    }
+
     public static Optional<Report> findReport(Znodes znodes, String storeName) {
         znodes.syncWithLeader();
         return listNames(znodes, storeName).stream()
