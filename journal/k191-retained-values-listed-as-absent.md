@@ -17,4 +17,4 @@ Other options:
 **Tests.** `OmissionResolverTest`, which compares plain and reuse payloads with those of complete rows, and `OmittedFeatureTest.conversionOfAnOmittingLayoutEqualsARowThatWasWrittenInTheTargetLayout`.
 
 **Cost.** A model that reads such a feature has those rows converted feature by feature in each request, until they are written again. That was not measured. Each set of omissions is a shape in the root's cache,
-which is emptied at 65,535 shapes. That takes at least 16 retired features that rows lack independently.
+which [holds 65,535 shapes](k244-omission-sets-empty-cache.md). That takes at least 16 retired features that rows lack independently.

@@ -8,4 +8,4 @@
 
 **Test.** `CanaryCommandsTest.promotionIsRefusedAfterARootHasLeft`.
 
-**Cost.** A root whose registry session expires counts too. A later change of the share or the thresholds hides a departure.
+**Cost.** A root whose registry session expires counts too. A later change of the share or the thresholds [hid a departure](k284-share-change-hides-departed-root.md).

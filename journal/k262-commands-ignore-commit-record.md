@@ -14,4 +14,4 @@ The target of a restore or copy is not compared, because it is empty by design.
 **Cost.** One registry session and one more connection per command. While the registry is down, a command waits about 6 s, warns and continues: refusing would
 block a backup just when it is needed. An emptied server that one of these commands has seen needs `accept-store-restore` before a restore.
 
-**Open.** Without a reachable registry, a command cannot notice the loss. That is part of record 18, and its expected-failure test shows it.
+**Later.** Without a reachable registry, a command cannot notice the loss. So `backup` and `copy` now [need an option](record-18-loss-without-a-running-root.md) then.

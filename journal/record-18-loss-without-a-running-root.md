@@ -24,5 +24,32 @@ conflicting transactions per second, and its outage would stop all writes.
 **Cost.** Up to four registry writes per second and root while a Valkey store is written. Such a root warms up only once it has read the registry. A server that is emptied and
 loaded again needs `accept-store-restore`, as it already did under running roots. A holder of the node token can forge a report, which stops the store until that command.
 
-**Open.** A loss of only unreported writes: those of the last 0.25 s before every root is killed, of a registry outage that no root outlives, or of a command
-without a registry while no root runs. A command that cannot [read the record](k262-commands-ignore-commit-record.md) notices a loss only after another process has.
+## Commands
+
+`features delete` and `load --catalog` reported nothing, so a loss of their writes went unnoticed if no root ran. They now run a witness too, whenever the selected cluster's store has their
+host, port and database. Both work without a registry in release 0.2, so they only warn if it is down. That delays `load --catalog` by about 6 s.
+
+A backup or copy that [could not read the record](k262-commands-ignore-commit-record.md) warned, said "verified", and left a result that no later check compares. It is now refused, unless `--allow-unchecked`
+is passed. The option still compares when the registry answers, so a scheduled backup can always pass it.
+
+**Test.** `ValkeyLossTest.commandsWithoutARootRecordTheirWritesAndDuplicateNoUncheckedStore`.
+
+## What stays open
+
+| Lost writes | Why |
+| --- | --- |
+| Those of a registry outage, or of a command without a cluster, that no root outlives | No fix is possible while such writes are accepted, as the documents promise. Roots and commands keep no state on disk. With and without the lost write, every disk is the same afterwards, so a new root must act the same, and refusing both stops a healthy store after each power loss. |
+| Any, if the registry is restored too | The same: the only record is gone. |
+| Those of the last 0.25 s before every writer is killed | A fix is possible, and was measured but not adopted. |
+
+That fix acknowledges a write only after its report. A prototype of the waiting ran `CommitReports.advanceReport` from one session per root, with one report in progress and at most 100 per second each,
+against three real members with 800 leaves registered. All shared 3 cores of a busy machine, for 10 s per row, so the times are pessimistic.
+
+| Roots | Added to each write: median | p99 | Reports per second |
+| ---: | ---: | ---: | ---: |
+| 2 | 6 ms | 48 ms | 131 |
+| 20 | 31 ms | 66 ms | 615 |
+| 150 | 105 ms | 248 ms | 958, which saturated the cores |
+
+So the earlier estimate of 15,000 transactions per second was too high: the registry saturates first, and rollbacks then share it with the reports. Writes would also stall for each of its elections, or go
+unreported as they do now. The gain is a disk that is older than the last write, yet has every write up to 0.25 s before all writers died. A power loss or a failover to a replica that writes waited for gives no such disk.

@@ -16,5 +16,5 @@ The same client is now refused after 33 such znodes per directory, or about 30,0
 
 **Cost.** A directory holds about 20,000 ordinary registrations, and new nodes cannot register in one that is full. The limit holds while the leader has this release.
 
-**Not covered.** A client that has logged in can still take memory with watches and with a flood of large requests, of which ZooKeeper keeps the last 500. That follows from its source, and was not run.
+**Not covered.** A client that has logged in can still take memory with watches and with a flood of large requests, of which ZooKeeper keeps the last 500. [K321](k321-watches-exhaust-registry-heap.md) has the runs.
 A restart frees the watches. Limiting either needs changes inside ZooKeeper's request path.
