@@ -125,6 +125,7 @@ public final class StoreNode implements AutoCloseable {
                 case APPEND_ENTRIES -> replica.getReplica().getReceiver().handleAppend(body);
                 case INSTALL_SNAPSHOT -> replica.getReplica().getReceiver().handleSnapshotChunk(body);
                 case START_ELECTION -> replica.getReplica().getReceiver().handleElectionStart(body);
+                case RELAY_ENTRY -> replica.getReplica().getReceiver().handleRelayedEntry(body);
                 case PROPOSE_ENTRY ->
                     Longs.toByteArray(replica.getReplica().getProposals().proposeEntry(body));
                 case AWAIT_PROPOSAL -> replica.getReplica().getProposals().awaitResults(Longs.fromByteArray(body));

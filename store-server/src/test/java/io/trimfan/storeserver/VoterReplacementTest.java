@@ -11,7 +11,6 @@ import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.store.member.StoreMember;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +27,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Elections around the joint configuration in which listener 4 replaces a voter. */
 final class VoterReplacementTest {
@@ -148,21 +146,27 @@ final class VoterReplacementTest {
                 .doesNotContain(oldId);
     }
 
+    /** The old voter cannot be elected, and the others must not be without its log. */
     @Test
-    @ExpectedToFail(
-            "K281: the old voter has the longest log but cannot be elected, so the vote guards reject the others")
     void shardRestartsWhenOnlyTheOldVoterHasTheJointConfiguration() throws IOException {
-        int oldId = store.awaitLeader();
-        int[] otherIds = IntStream.of(1, 2, 3).filter(id -> id != oldId).toArray();
-        store.stopNodes(otherIds[0]);
-        store.closePeerPort(otherIds[1]);
-        assertThat(tryStartReplacement(oldId, oldId)).isTrue();
-        store.stopNodes(oldId, otherIds[1], 4);
+        int restoredId = store.awaitLeader() % 3 + 1;
+        store.stopNodes(restoredId);
+        store.saveDisk(restoredId);
+        store.startNodes(restoredId);
+        store.awaitStatus(restoredId, status -> status.writable() && status.voting());
+        int oldId = restoredId % 3 + 1;
+        int laggingId = oldId % 3 + 1;
+        store.stopNodes(laggingId);
+        writeRows(store.getReplica(oldId), 1, 2);
+        startReplacementWithoutListener(oldId, oldId);
+        store.stopNodes(restoredId, oldId, 4);
+        store.restoreDisk(restoredId);
 
         store.startNodes(1, 2, 3, 4);
 
-        await("a leader after the restart")
-                .atMost(Duration.ofSeconds(15))
-                .until(() -> store.getStatus(otherIds[0]).writable());
+        store.awaitWritable(restoredId, laggingId, 4);
+        assertThat(readRevisions(store.getReplica(laggingId), 1)).containsExactly(2L);
+        store.awaitStatus(4, NodeStatus::voting);
+        store.awaitStatus(oldId, status -> status.writable() && status.role() == RaftRole.LISTENER);
     }
 }

@@ -13,6 +13,8 @@ public enum PeerMethod {
     APPEND_ENTRIES(Role.ADMIN),
     INSTALL_SNAPSHOT(Role.ADMIN),
     START_ELECTION(Role.ADMIN),
+    /** Extends a voter's log while the shard has no leader. */
+    RELAY_ENTRY(Role.ADMIN),
     /** Appends batches to the leader's log, and returns a proposal ID without waiting for the commit. */
     PROPOSE_ENTRY(Role.ADMIN),
     /** Returns the results of a proposal, once it is committed. */
@@ -33,6 +35,6 @@ public enum PeerMethod {
 
     /** Returns the role that a legacy node presents and requires. See {@link Hello#ACCEPTED}. */
     Role getLegacyRole() {
-        return this == REPLACE_VOTER || this == OVERRIDE_GUARD ? Role.ADMIN : Role.NODE;
+        return this == RELAY_ENTRY || this == REPLACE_VOTER || this == OVERRIDE_GUARD ? Role.ADMIN : Role.NODE;
     }
 }

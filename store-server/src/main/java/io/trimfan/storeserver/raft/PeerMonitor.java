@@ -164,7 +164,7 @@ public final class PeerMonitor {
         return addresses;
     }
 
-    private Stream<PeerState> listRecentStates() {
+    Stream<PeerState> listRecentStates() {
         return responsesByNodeId.values().stream()
                 .filter(response -> System.nanoTime() - response.arrivalNanos < MAX_RECENT_AGE.toNanos())
                 .map(Response::state);

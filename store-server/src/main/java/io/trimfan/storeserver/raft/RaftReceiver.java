@@ -14,9 +14,11 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the requests of another node's {@link RaftSender} to Ratis, if the vote guard allows them. Its methods block. */
 public final class RaftReceiver {
@@ -97,6 +99,33 @@ public final class RaftReceiver {
         checkLeader(request.getLeaderTerm());
         // A retry must not overtake the first attempt, since Ratis acknowledges entries that it has but has not synced.
         return runExclusively(() -> appendEntries(request));
+    }
+
+    /**
+     * Appends the entry of an {@link EntryRelay} if it directly follows this node's last one. The vote guard does not apply, since
+     * the response commits nothing.
+     */
+    public byte[] handleRelayedEntry(byte[] body) throws IOException {
+        AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
+        return runExclusively(() -> {
+            long term;
+            synchronized (division) {
+                // A follower can lead only a later term, in which Ratis rejects the request. So the log stays as
+                // checked.
+                if (!division.getInfo().isFollower()
+                        || !TermIndex.valueOf(request.getPreviousLog()).equals(findLastEntry())) {
+                    throw new IOException("this node is not a follower whose log ends before the relayed entry");
+                }
+                term = Math.max(division.getInfo().getCurrentTerm(), request.getLeaderTerm());
+            }
+            return appendEntries(request.toBuilder().setLeaderTerm(term).build());
+        });
+    }
+
+    private @Nullable TermIndex findLastEntry() {
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        return lastEntry == null && snapshot != null ? snapshot.getTermIndex() : lastEntry;
     }
 
     /** Ratis does not treat a log that rejects every entry, by one of its assertions, as failed. */

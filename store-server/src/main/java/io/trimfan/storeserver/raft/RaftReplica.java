@@ -78,6 +78,7 @@ public final class RaftReplica implements AutoCloseable {
     private final Membership membership;
     private final SnapshotScheduler snapshots;
     private final LeaderHandover handover;
+    private final EntryRelay relay;
     private final Executor evictionExecutor = Tasks.createSingleFlight("evict log segments");
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private volatile @Nullable Long overrideNanos;
@@ -116,6 +117,7 @@ public final class RaftReplica implements AutoCloseable {
         forwarder = new WriteForwarder(division.getInfo(), peers, proposals);
         snapshots = new SnapshotScheduler(stateMachine, ratis, sender, options.snapshotBytes());
         handover = new LeaderHandover(division, ratis, sender);
+        relay = new EntryRelay(division, membership, peers, monitor);
     }
 
     private record StateMachineListener(
@@ -240,6 +242,7 @@ public final class RaftReplica implements AutoCloseable {
         sender.removeFormerMembers();
         handover.checkFitness(proofs.getAppliedIndex(), monitor.listOtherVoterStates());
         membership.removeUnresponsiveListeners();
+        relay.relayEntriesIfNeeded();
         snapshots.takeSnapshotIfDue();
         evictionExecutor.execute(() -> RatisInternals.evictSegments(division.getRaftLog()));
     }

@@ -94,7 +94,7 @@ final class AuthorizationTest {
                         .isEqualTo(
                                 switch (method) {
                                     case GET_STATE -> List.of("node");
-                                    case REPLACE_VOTER, OVERRIDE_GUARD -> List.of("admin");
+                                    case RELAY_ENTRY, REPLACE_VOTER, OVERRIDE_GUARD -> List.of("admin");
                                     default -> List.of("node", "admin");
                                 });
             }
