@@ -134,9 +134,7 @@ final class VoterReplacementTest {
         int oldId = leaderId % 3 + 1;
         long term = store.getStatus(leaderId).term();
 
-        await().atMost(TestStore.TIMEOUT)
-                .ignoreExceptions()
-                .untilAsserted(() -> store.createAdmin().replaceVoter(oldId, 4));
+        replaceVoter(oldId);
 
         store.awaitStatus(oldId, status -> status.writable() && status.role() == RaftRole.LISTENER);
         writeRows(store.getReplica(4), 1, 2);
@@ -144,6 +142,37 @@ final class VoterReplacementTest {
         assertThat(store.getStatus(4).selectVoters())
                 .extracting(StoreMember::id)
                 .doesNotContain(oldId);
+    }
+
+    @Test
+    void voterThatLacksTheReplacementVotesForTheNewVoter() {
+        int oldId = store.awaitLeader();
+        int laggingId = oldId % 3 + 1;
+        store.closePeerPort(laggingId);
+        replaceVoter(oldId);
+        writeRows(store.getReplica(4), 1, 2);
+        store.stopNodes(oldId, laggingId % 3 + 1);
+        store.awaitStatus(4, status -> status.role() != RaftRole.LEADER && !status.writable());
+
+        store.openPeerPort(laggingId);
+
+        store.awaitWritable(4, laggingId);
+        assertThat(readRevisions(store.getReplica(laggingId), 1)).containsExactly(2L);
+    }
+
+    @Test
+    void oldVoterStopsRightAfterItsReplacement() {
+        int oldId = store.awaitLeader();
+        replaceVoter(oldId);
+
+        assertThat(CompletableFuture.runAsync(() -> store.stopNodes(oldId), Thread::startVirtualThread))
+                .succeedsWithin(TestStore.TIMEOUT);
+    }
+
+    private void replaceVoter(int oldId) {
+        await().atMost(TestStore.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> store.createAdmin().replaceVoter(oldId, 4));
     }
 
     /** The old voter cannot be elected, and the others must not be without its log. */

@@ -30,6 +30,9 @@ public final class RaftReceiver {
     private final Semaphore writePermit = new Semaphore(1);
     private final Lock voteLock = new ReentrantLock();
 
+    /** Guarded by {@link #voteLock}. */
+    private final CandidateAliases aliases;
+
     private final Consumer<Throwable> failureListener;
 
     /** Guarded by {@link #writePermit}. */
@@ -40,6 +43,7 @@ public final class RaftReceiver {
         this.division = division;
         this.guard = guard;
         server = division.getRaftServer();
+        aliases = new CandidateAliases(division);
     }
 
     public byte[] handleVoteRequest(byte[] body) throws IOException {
@@ -63,7 +67,7 @@ public final class RaftReceiver {
                     RatisInternals.setRole(division, RaftPeerRole.FOLLOWER);
                 }
             }
-            return server.requestVote(request);
+            return server.requestVote(aliases.applyAlias(request, LogPosition.of(findLastEntry())));
         } finally {
             if (isListener) {
                 restoreListenerRole();

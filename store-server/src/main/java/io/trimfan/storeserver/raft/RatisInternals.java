@@ -1,12 +1,16 @@
 package io.trimfan.storeserver.raft;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.ForwardingExecutorService;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
@@ -30,12 +34,27 @@ final class RatisInternals {
      * periodically. Closing the log joins that thread under the write lock, for which the thread may be waiting.
      */
     static void stopEvictionThread(RaftLog log) {
-        try {
-            Field field = log.getClass().getDeclaredField("cacheEviction");
-            field.setAccessible(true);
-            ((AwaitToRun) field.get(log)).close();
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("cannot read the field cacheEviction of " + log.getClass(), e);
+        ((AwaitToRun) getField(log, "cacheEviction")).close();
+    }
+
+    /**
+     * Keeps Ratis from waiting for its executors under the lock of {@code division}, for which their tasks may be waiting. It closes
+     * itself under that lock when this node is no longer a voter. The tasks fail once they get the lock.
+     */
+    static void preventDeadlockInClose(RaftServer.Division division) {
+        for (String name : List.of("clientExecutor", "serverExecutor")) {
+            ExecutorService executor = (ExecutorService) getField(division, name);
+            setField(division, name, new ForwardingExecutorService() {
+                @Override
+                protected ExecutorService delegate() {
+                    return executor;
+                }
+
+                @Override
+                public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
+                    return Thread.holdsLock(division) || super.awaitTermination(timeout, unit);
+                }
+            });
         }
     }
 
@@ -88,6 +107,16 @@ final class RatisInternals {
             setField(configuration, "oldConf", constructor.newInstance(voters));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("cannot create the field oldConf of " + configuration.getClass(), e);
+        }
+    }
+
+    private static Object getField(Object target, String name) {
+        try {
+            Field field = target.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            return field.get(target);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot read the field " + name + " of " + target.getClass(), e);
         }
     }
 

@@ -77,6 +77,7 @@ final class RatisServers {
             server.start();
             RaftServer.Division division = server.getDivision(groupId);
             RatisInternals.stopEvictionThread(division.getRaftLog());
+            RatisInternals.preventDeadlockInClose(division);
             return division;
         } catch (IOException | RuntimeException e) {
             stopServer(server, stateMachine);
