@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -23,15 +25,16 @@ import io.trimfan.store.PendingWrite;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Writes through a root to a store of two shards, of which shard 0 never answers. */
+/** Writes through a root to a store of four shards, of which only shard 1 answers. */
 class StalledShardWriteTest {
     private static final int PADDING_BYTES = 8 << 20;
 
-    private final AtomicInteger stalledCount = new AtomicInteger();
+    private static final int SHARD_COUNT = 4;
+
+    private final Multiset<Integer> stalledShards = ConcurrentHashMultiset.create();
 
     @Test
     void callsThatWaitForOneShardLeaveThePermitsOfAnother() {
@@ -39,7 +42,7 @@ class StalledShardWriteTest {
             for (int count = 1; count <= ApiLimits.MAX_CONCURRENT_WRITES; count++) {
                 var _ = FeaturesGrpc.newFutureStub(api.channel).deleteEntities(createDeletion(0));
             }
-            await().atMost(ApiFixture.TIMEOUT).until(() -> stalledCount.get() == ApiLimits.MAX_CONCURRENT_WRITES);
+            await().atMost(ApiFixture.TIMEOUT).until(() -> stalledShards.size() == ApiLimits.MAX_CONCURRENT_WRITES);
             var stub = FeaturesGrpc.newBlockingStub(api.channel).withDeadlineAfter(ApiFixture.TIMEOUT);
 
             ApiFixture.assertError(
@@ -51,16 +54,32 @@ class StalledShardWriteTest {
     @Test
     void largeCallsThatWaitForOneShardLeaveMemoryForAnother() {
         try (ApiFixture api = new ApiFixture(createStore(), Credentials.NONE, null, null)) {
-            for (int count = 1; count <= 2 * RootMemory.MAX_BODY_BYTES / PADDING_BYTES; count++) {
-                int previousCount = stalledCount.get();
-                Future<?> call = FeaturesGrpc.newFutureStub(api.channel).deleteEntities(createLargeDeletion(0));
-                await().atMost(ApiFixture.TIMEOUT).until(() -> call.isDone() || stalledCount.get() > previousCount);
-            }
+            sendLargeCalls(api, 0);
             var stub = FeaturesGrpc.newBlockingStub(api.channel).withDeadlineAfter(ApiFixture.TIMEOUT);
 
-            assertThat(stalledCount).hasValue(RootMemory.MAX_BODY_BYTES / PADDING_BYTES - 1);
+            assertThat(stalledShards).hasSize(RootMemory.MAX_BODY_BYTES / PADDING_BYTES - 1);
             assertThat(stub.deleteEntities(createLargeDeletion(1)).getDeletedCount())
                     .isOne();
+        }
+    }
+
+    @Test
+    void largeCallsThatWaitForSeveralShardsLeaveMemoryForAnother() {
+        try (ApiFixture api = new ApiFixture(createStore(), Credentials.NONE, null, null)) {
+            List.of(0, 2, 3).forEach(shard -> sendLargeCalls(api, shard));
+            var stub = FeaturesGrpc.newBlockingStub(api.channel).withDeadlineAfter(ApiFixture.TIMEOUT);
+
+            assertThat(stub.deleteEntities(createLargeDeletion(1)).getDeletedCount())
+                    .isOne();
+        }
+    }
+
+    /** Sends more than fits, each call once the previous one waits or has been refused. */
+    private void sendLargeCalls(ApiFixture api, int shard) {
+        for (int count = 1; count <= 2 * RootMemory.MAX_BODY_BYTES / PADDING_BYTES; count++) {
+            int previousCount = stalledShards.size();
+            Future<?> call = FeaturesGrpc.newFutureStub(api.channel).deleteEntities(createLargeDeletion(shard));
+            await().atMost(ApiFixture.TIMEOUT).until(() -> call.isDone() || stalledShards.size() > previousCount);
         }
     }
 
@@ -86,13 +105,13 @@ class StalledShardWriteTest {
     }
 
     private static int computeShard(long id) {
-        return new EntityKey(Scope.USER, id).computeShard(2);
+        return new EntityKey(Scope.USER, id).computeShard(SHARD_COUNT);
     }
 
     private FeatureStore createStore() {
         return Reflection.newProxy(FeatureStore.class, (_, method, arguments) -> switch (method.getName()) {
-            case "getShardCount" -> 2;
-            case "getPendingWriteCount" -> arguments[0].equals(0) ? stalledCount.get() : 0;
+            case "getShardCount" -> SHARD_COUNT;
+            case "getPendingWriteCount" -> stalledShards.count(arguments[0]);
             case "submitRows" -> submitRow((EntityEvent) ((List<?>) arguments[1]).getFirst());
             default -> null;
         });
@@ -103,7 +122,7 @@ class StalledShardWriteTest {
             return new PendingWrite(
                     1, completedFuture(true), completedFuture(List.of(ChangeOutcome.APPLIED_TO_EXISTING)));
         }
-        stalledCount.incrementAndGet();
+        stalledShards.add(computeShard(event.id()));
         return new PendingWrite(1, new CompletableFuture<>(), new CompletableFuture<>());
     }
 }

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -27,6 +28,7 @@ public final class FeatureWriteHandler {
     private final FeatureStore store;
     private final Semaphore permits;
     private final List<ShardBodyLimit> bodyLimits;
+    private final AtomicLong pendingBodyBytes = new AtomicLong();
 
     public FeatureWriteHandler(ScoringService service, FeatureStore store) {
         this.service = service;
@@ -82,22 +84,25 @@ public final class FeatureWriteHandler {
         checkShardLimits(shards, bodyBytes);
         PendingWrite write = store.submitRows(batch.scope(), batch.events());
         Arrays.stream(shards).forEach(shard -> bodyLimits.get(shard).recordCall(bodyBytes));
+        pendingBodyBytes.addAndGet(bodyBytes);
         // A failed batch keeps the cached rows, which an outage needs. The change feed reports any part that was
         // applied.
-        return write.outcomes().thenApply(outcomes -> {
-            service.invalidateRows(batch.scope(), ids);
-            return new BatchResult(batch, write, outcomes);
-        });
+        return write.outcomes()
+                .whenComplete((_, _) -> pendingBodyBytes.addAndGet(-bodyBytes))
+                .thenApply(outcomes -> {
+                    service.invalidateRows(batch.scope(), ids);
+                    return new BatchResult(batch, write, outcomes);
+                });
     }
 
     /** Keeps the calls that wait for a stalled shard from taking the permits and the memory of the others. */
     private void checkShardLimits(int[] shards, int bodyBytes) {
         for (int shard : shards) {
             int pendingCount = store.getPendingWriteCount(shard);
-            if (!bodyLimits.get(shard).hasSpace(bodyBytes, pendingCount)) {
+            if (!bodyLimits.get(shard).hasSpace(bodyBytes, pendingCount, pendingBodyBytes.get())) {
                 throw new TrimfanException(
                         Code.RESOURCE_EXHAUSTED,
-                        "the requests in progress for feature store shard %d have reached the limit of %d bytes; retry later",
+                        "the requests in progress for feature store shard %d have reached their limit of at most %d bytes; retry later",
                         shard,
                         RootMemory.MAX_BODY_BYTES);
             }

@@ -16,13 +16,19 @@ final class ShardBodyLimit {
     @GuardedBy("this")
     private long totalBytes;
 
-    /** A shard answers in order, so the calls that wait for it are the latest {@code pendingCallCount}. */
-    synchronized boolean hasSpace(int bodyBytes, int pendingCallCount) {
+    /**
+     * A shard answers in order, so the calls that wait for it are the latest {@code pendingCallCount}. They may use half of the
+     * memory that the other calls leave, so that any number of stalled shards leaves some.
+     *
+     * @param allPendingBytes the bodies of the calls that wait for any shard
+     */
+    synchronized boolean hasSpace(int bodyBytes, int pendingCallCount, long allPendingBytes) {
         while (byteCounts.size() > pendingCallCount) {
             totalBytes -= byteCounts.remove();
         }
         int headroomBytes = bodyBytes <= MAX_SMALL_BODY_BYTES ? RootMemory.MAX_BODY_BYTES / 8 : 0;
-        return totalBytes + bodyBytes <= RootMemory.MAX_BODY_BYTES + headroomBytes;
+        long otherBytes = Math.max(0, allPendingBytes - totalBytes);
+        return totalBytes + bodyBytes <= RootMemory.MAX_BODY_BYTES - otherBytes / 2 + headroomBytes;
     }
 
     /** Call once the store counts the call as pending. */
