@@ -181,11 +181,7 @@ public final class ChangeRule {
             }
             case UPDATE -> {
                 long revision = parameters.getLong();
-                List<FeatureAssignment> assignments = new ArrayList<>();
-                while (parameters.hasRemaining()) {
-                    assignments.add(FeatureAssignment.readFrom(parameters, layoutResolver));
-                }
-                yield state.applyUpdate(revision, assignments, eventMillis);
+                yield state.applyUpdate(revision, readAssignments(parameters), eventMillis);
             }
             case DELETE -> state.applyDeletion(eventMillis);
             case EXPIRE -> ChangeOutcome.ofApplied(previous.hasRow());
@@ -193,6 +189,25 @@ public final class ChangeRule {
                 throw invalidArgument("a change of kind=%s is not an event", change.kind());
         };
         return new Result(outcome, state.encode());
+    }
+
+    private List<FeatureAssignment> readAssignments(ByteBuffer parameters) {
+        List<FeatureAssignment> assignments = new ArrayList<>();
+        while (parameters.hasRemaining()) {
+            assignments.add(FeatureAssignment.readFrom(parameters, layoutResolver));
+        }
+        return assignments;
+    }
+
+    /** Returns the layouts of the groups that a write or an update names. */
+    List<GroupLayout> listLayouts(EntityChange change) {
+        if (change.kind() == EntityChange.Kind.WRITE) {
+            return decodeRow(change.content()).getLayouts();
+        }
+        // The assignments follow the event time and the revision.
+        return readAssignments(ByteBuffer.wrap(change.content().metadata()).position(2 * Long.BYTES)).stream()
+                .map(FeatureAssignment::layout)
+                .toList();
     }
 
     private EntityState decodeState(@Nullable Row row, StoredEntity entity, long commitMillis) {
@@ -211,7 +226,7 @@ public final class ChangeRule {
         }
     }
 
-    private Row decodeRow(StoredEntity entity) {
+    Row decodeRow(StoredEntity entity) {
         return RowFormat.decode(entity.row(), layoutResolver);
     }
 }

@@ -197,6 +197,14 @@ final class HeldUpdates {
                 .toList();
     }
 
+    /** Returns a mutable set of the groups that the updates assign to. */
+    Set<String> collectGroupNames() {
+        return updates.stream()
+                .flatMap(update -> update.assignments.keySet().stream())
+                .map(FeatureKey::groupName)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     long getLatestEventMillis() {
         return updates.stream().mapToLong(Update::eventMillis).reduce(NO_TIME, Math::max);
     }

@@ -1,5 +1,6 @@
 package io.trimfan.storeserver.state;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -7,6 +8,7 @@ import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityEditor;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -149,13 +152,17 @@ final class EntryApplier {
             batchLayouts.putAll(parseLayouts(batch.layouts()));
             for (List<IndexedChange> changes : groupByEntity(transaction, batch)) {
                 byte[] key = changes.getFirst().getKey();
-                StoredEntity entity = StoredEntity.decode(transaction.readValue(key));
-                for (IndexedChange change : changes) {
-                    ChangeRule.Result result =
-                            applyChange(transaction, rule, entity, change.change, commitMillis, batchEntities);
-                    outcomes[change.index] = result.outcome();
-                    entity = result.entity();
-                }
+                StoredEntity entity = applyChanges(transaction, rule, changes, commitMillis, step -> {
+                    IndexedChange change = changes.get(step.changeIndex());
+                    recordChange(
+                            transaction,
+                            rule,
+                            change.change,
+                            step.previous(),
+                            step.result().entity(),
+                            batchEntities);
+                    outcomes[change.index] = step.result().outcome();
+                });
                 if (transaction.getByteCount() < MAX_BUFFERED_BYTES) {
                     transaction.writeValue(key, entity.encode());
                 } else {
@@ -179,16 +186,27 @@ final class EntryApplier {
         transaction.commit();
         flushIfFull(entryTransaction);
         for (List<IndexedChange> changes : deferredEntities) {
-            byte[] key = changes.getFirst().getKey();
-            StoredEntity entity = StoredEntity.decode(entryTransaction.readValue(key));
-            for (IndexedChange change : changes) {
-                entity = rule.applyChange(entity, change.change, commitMillis).entity();
-            }
-            entryTransaction.writeValue(key, entity.encode());
+            StoredEntity entity = applyChanges(entryTransaction, rule, changes, commitMillis, _ -> {});
+            entryTransaction.writeValue(changes.getFirst().getKey(), entity.encode());
             flushIfFull(entryTransaction);
         }
         changedEntities.addAll(batchEntities);
         return BatchResults.encodeCommit(index, List.of(outcomes));
+    }
+
+    /** Returns the entity after its {@code changes}. The caller stores it. */
+    private static StoredEntity applyChanges(
+            Transaction transaction,
+            ChangeRule rule,
+            List<IndexedChange> changes,
+            long commitMillis,
+            Consumer<EntityEditor.Step> listener) {
+        return EntityEditor.applyChanges(
+                rule,
+                StoredEntity.decode(transaction.readValue(changes.getFirst().getKey())),
+                Lists.transform(changes, IndexedChange::change),
+                commitMillis,
+                listener);
     }
 
     /** A change and its index in its batch. */
@@ -225,11 +243,10 @@ final class EntryApplier {
             byte[] key = Keys.ofEntity(expiry.scope(), expiry.id());
             try {
                 StoredEntity previous = StoredEntity.decode(transaction.readValue(key));
-                transaction.writeValue(
-                        key,
-                        applyChange(transaction, rule, previous, expiry, commitMillis, changedEntities)
-                                .entity()
-                                .encode());
+                StoredEntity entity =
+                        rule.applyChange(previous, expiry, commitMillis).entity();
+                recordChange(transaction, rule, expiry, previous, entity, changedEntities);
+                transaction.writeValue(key, entity.encode());
             } catch (TrimfanException e) {
                 // A malformed row stays, and its readers report it.
                 throwIfDiskFailure(e);
@@ -246,20 +263,17 @@ final class EntryApplier {
     }
 
     /** Updates the expiry index, and {@code changedEntities} if the row changes. The caller stores the entity. */
-    private ChangeRule.Result applyChange(
+    private void recordChange(
             Transaction transaction,
             ChangeRule rule,
-            StoredEntity previous,
             EntityChange change,
-            long commitMillis,
+            StoredEntity previous,
+            StoredEntity entity,
             List<RowTransition> changedEntities) {
-        ChangeRule.Result result = rule.applyChange(previous, change, commitMillis);
-        StoredEntity entity = result.entity();
         expiryIndex.recordChange(transaction, change, previous, entity);
         if (!Arrays.equals(previous.row(), entity.row())) {
             changedEntities.add(rule.describeTransition(new EntityKey(change.scope(), change.id()), previous, entity));
         }
-        return result;
     }
 
     /** The other replicas apply the change, so one whose disk has failed must stop. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.sun.management.ThreadMXBean;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeRule;
@@ -16,11 +17,14 @@ import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.RowFormat;
+import io.trimfan.store.LargeGroups;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
 import io.trimfan.storeserver.state.ShardReplica.Commit;
 import io.trimfan.storeserver.state.ShardReplica.Proof;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -179,6 +183,29 @@ final class EntryApplierTest {
 
         assertThat(readPage(0, 100).entities().decode().getLast().changedGroups())
                 .containsExactly("topics");
+    }
+
+    /** Allocations stand for the time, which depends on the machine. */
+    @Test
+    void repeatedChangesOfASmallGroupDoNotCopyALargeOneEachTime() {
+        PackedGroup largeGroup = LargeGroups.createGroup("history", 8);
+        byte[] largeRow = RowFormat.encode(1, List.of(largeGroup));
+        applyBatch(new ChangeBatch(
+                UUID.randomUUID(),
+                0,
+                0,
+                List.of(largeGroup.layout().toJson()),
+                List.of(EntityChange.ofWrite(Scope.CANDIDATE, 7, largeRow))));
+        EntityChange[] writes = LongStream.rangeClosed(2, 300)
+                .mapToObj(revision -> createWrite(7, revision))
+                .toArray(EntityChange[]::new);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        applyBatch(createBatch(WRITER_ID, 0, 0, writes));
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(50L * largeRow.length);
+        assertThat(readRevision(7)).isEqualTo(300);
     }
 
     private ShardReplica.Rows readRows(long... ids) {
