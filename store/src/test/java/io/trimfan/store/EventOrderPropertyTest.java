@@ -69,6 +69,21 @@ class EventOrderPropertyTest {
                 .isEqualTo(applyEvents(List.of(firstWrite, update, secondWrite)));
     }
 
+    @Test
+    @ExpectedToFail("K22: a late deletion of one group does not undo an applied update of another")
+    void updateOfTwoGroupsCommutesWithAnEarlierDeletionOfOne() {
+        Random random = new Random(1);
+        Map<String, FeatureValue> values = new HashMap<>();
+        EntityEvent deletedWrite = drawEvent(random, Kind.WRITE, LAYOUTS.getLast(), COMMIT_MILLIS - 4, values);
+        EntityEvent deletion = new EntityDeletion(ID, COMMIT_MILLIS - 3);
+        EntityEvent write = drawEvent(random, Kind.WRITE, LAYOUTS.getFirst(), COMMIT_MILLIS - 2, values);
+        EntityEvent update =
+                drawEvent(random, Kind.UPDATE_OF_ALL_GROUPS, LAYOUTS.getFirst(), COMMIT_MILLIS - 1, values);
+
+        assertThat(applyEvents(List.of(deletedWrite, write, update, deletion)))
+                .isEqualTo(applyEvents(List.of(deletedWrite, deletion, write, update)));
+    }
+
     private static void assertOrderIndependent(Random random, List<Kind> kinds) {
         Map<String, FeatureValue> expected = new HashMap<>();
         long eventMillis = COMMIT_MILLIS - 1000;

@@ -32,9 +32,9 @@ class ChangePacerTest {
     }
 
     @Test
-    @ExpectedToFail("K264: a slice has at least 32 updates, and each rewrites its whole entity")
-    void updatesOfAVeryLargeEntityHoldTheShardBriefly() {
-        assertThat(measureSlices(_ -> createUpdate(1), ROUND_TRIP, Duration.ofMillis(100)))
+    @ExpectedToFail("K264: a slice has at least 32 updates, and each entity is rewritten whole")
+    void updatesOfVeryLargeEntitiesHoldTheShardBriefly() {
+        assertThat(measureSlices(ChangePacerTest::createUpdate, ROUND_TRIP, Duration.ofMillis(100)))
                 .allMatch(duration -> duration.toMillis() < 250);
     }
 
