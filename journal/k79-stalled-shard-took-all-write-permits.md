@@ -16,4 +16,7 @@ to both shards would hold the healthy one's permit until the stalled one answers
 
 The calls' bodies still shared 64 MiB. Seven calls of 8 MiB that waited for one shard made an eighth to another get 429, as
 `StalledShardWriteTest.largeCallsThatWaitForOneShardLeaveMemoryForAnother` showed. Now 64 MiB may wait for each shard, and a root of a store with several has 128 MiB in all.
-Halving the old budget instead would have refused bulk writers that worked before. Two stalled shards can still exhaust it.
+Halving the old budget instead would have refused bulk writers that worked before.
+
+Several stalled shards still exhausted it, as `largeCallsThatWaitForSeveralShardsLeaveMemoryForAnother` showed. So a shard's limit is now half of what the calls that wait
+only for other shards leave. Any 64 MiB of calls still fit, but writers that each use one of two shards get about 85 MiB together instead of 128.
