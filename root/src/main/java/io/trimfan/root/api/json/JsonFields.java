@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Strings;
 import io.trimfan.core.Json;
@@ -51,6 +52,8 @@ final class JsonFields {
     static void readDocument(byte[] body, FieldReader reader) {
         try (JsonParser parser = MAPPER.createParser(body)) {
             parser.enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER.mappedFeature());
+            // Python writes a missing value as NaN.
+            parser.enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS.mappedFeature());
             parser.nextToken();
             readObject(parser, "the request body", reader);
             if (parser.nextToken() != null) {

@@ -46,6 +46,10 @@ class ApiCodecTest {
             {"features":{"affinity":[1e39]}}                                    | does not fit feature 'affinity'
             {"features":{"affinity":[[1]]}}                                     | does not fit feature 'affinity'
             {"features":{"hour":null}}                                          | not nullable
+            {"features":{"hour":NaN}}                                           | feature 'hour'
+            {"features":{"affinity":[Infinity]}}                                | does not fit feature 'affinity'
+            {"deadline_ms":NaN}                                                 | expected an integer
+            {"user_id":1,"candidate_ids":[2],"ranking":{"weights":{"a":NaN}}}   | weight
             {"features":{"embedding":[[1]]}}                                    | has 1 elements, expected 2
             """)
     void badJsonRequestNamesItsCause(String body, String expectedMessage) {
@@ -151,5 +155,19 @@ class ApiCodecTest {
                 ProtobufFields.readFeatureEntry(ProtobufFields.openMessage(field.toByteArray(), 0, field.size()));
 
         assertThat(FeatureColumn.parseFrom(parsed.column()).getIntsList()).containsExactly(7L, 8L, 9L);
+    }
+
+    @Test
+    void bareNaNInJsonIsNull() {
+        byte[] body = "{\"user_id\":1,\"candidate_ids\":[2,3],\"features\":{\"affinity\":[1.5,NaN]}}".getBytes(UTF_8);
+
+        ScoreArguments arguments = JsonCodec.INSTANCE.decodeScoreRequest(body, resolver);
+
+        assertThat(arguments
+                        .features()
+                        .findColumn(service.findFeature("affinity"))
+                        .getValue(1)
+                        .isNull())
+                .isTrue();
     }
 }
