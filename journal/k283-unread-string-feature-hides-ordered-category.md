@@ -10,4 +10,4 @@ ordered category, which LightGBM treats as numeric.
 **Test.** `CategoryConflictTest.unreadStringFeatureHidesNoConflictOfAnOrderedCategory`.
 
 **Cost.** A count whose maximum equals that code in both versions needs `--category-columns`. An ordered category whose last code training
-never saw is still taken for a count beside such a mistyped column.
+never saw is [K367](k367-unused-category-hides-code-change.md).

@@ -159,17 +159,19 @@ final class PandasCategories {
                 new CategoryAssignments(lists, columns, catalog, Set.of(), /* storesCodes= */ true);
 
         BitSet[] typedColumns = assignments.findPossibleColumns(isPlausible);
-        // Publication does not check the types of unread columns, so training may have had others. They only keep a
-        // list from
-        // a numeric column that lacks its last code, and so is most likely a count.
+        // Publication does not check the types of unread columns, so training may have had others.
         columns.stream()
                 .filter(column -> !readColumns.contains(column.index()))
                 .forEach(column -> assignments.setStringColumn(column.index(), false));
         BitSet[] possibleColumns = assignments.findPossibleColumns(isPlausible);
         for (int i = 0; i < lists.size() && !typedColumns[i].isEmpty(); i++) {
+            int lastCode = lists.get(i).size() - 1;
+            // A numeric column that lacks the last code is most likely a count, but only if another column fits better.
+            boolean hasBetterColumn = typedColumns[i].stream()
+                    .mapToObj(columns::get)
+                    .anyMatch(column -> column.kind() == Kind.CONSTANT || column.maxCode() == lastCode);
             for (LightGbmColumn column : columns) {
-                if (column.kind() != Kind.CATEGORICAL
-                        && column.maxCode() != lists.get(i).size() - 1) {
+                if (hasBetterColumn && column.kind() != Kind.CATEGORICAL && column.maxCode() != lastCode) {
                     possibleColumns[i].set(column.index(), typedColumns[i].get(column.index()));
                 }
             }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CategoryConflictTest {
     /** An ordered category, a categorical column and a constant one. */
@@ -128,6 +129,28 @@ class CategoryConflictTest {
         StringCategories shifted = readModel(model.formatted("[0:2]", "'carousel','photo','video'"), catalog);
 
         assertThat(shifted.findConflict("media", original)).isNotNull();
+    }
+
+    @Test
+    void unreadStringFeatureHidesNoConflictOfAListWithAnUnusedCategory() {
+        assertThat(findConflictBesideUnreadColumn("-1:0:1")).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail("K367: the file also fits a count beside a string column that has the list")
+    void unreadStringFeatureWithAsManyCodesHidesNoConflict() {
+        assertThat(findConflictBesideUnreadColumn("-1:0:1:2")).isNotNull();
+    }
+
+    /** {@code media} is an ordered category whose last category is unused. {@code language} had integers in training. */
+    private static Conflict findConflictBesideUnreadColumn(String languageRange) {
+        Catalog catalog = Catalog.of(List.of(
+                Feature.of("media", Scope.CANDIDATE, ValueType.INT32),
+                Feature.of("language", Scope.CANDIDATE, ValueType.STRING)));
+        String model =
+                "tree\nfeature_names=media language\nfeature_infos=[0:1] %s\nend of trees\npandas_categorical:[[%s]]\n";
+        return readModel(model.formatted(languageRange, "'video','photo','zine'"), catalog)
+                .findConflict("media", readModel(model.formatted(languageRange, "'photo','video','zine'"), catalog));
     }
 
     private static StringCategories readModel(String model, Catalog catalog) {
