@@ -511,4 +511,18 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
 
         assertThat(writeRow(1)).isEqualTo(fetchRevision(1));
     }
+
+    @Test
+    @ExpectedToFail("K366: a restart leaves no sign of the promotion, so the inherited list of replicas stays")
+    void replicaThatIsPromotedByARestartDoesNotWaitForItself() throws IOException {
+        startReplica();
+        writeRow(1);
+        primary.killProcess();
+        replica.killProcess();
+        replica.addArguments("--replicaof no one");
+        replica.startProcess();
+        reopenStore(replica.getUri());
+
+        assertThat(startWrite(2)).succeedsWithin(ValkeyServer.TIMEOUT);
+    }
 }
