@@ -248,4 +248,18 @@ class ParquetFormatTest {
                 .contains("rows.parquet", "column 'tags' has 1 more values than the rows of its row group");
         assertThat(summary.writtenRowCount()).isZero();
     }
+
+    /** R's nanoparquet 0.4.3 names the encoding PLAIN for levels that a column does not have. */
+    @Test
+    void ignoresTheEncodingOfAbsentLevels() throws Exception {
+        Feature feature = Feature.of("like_count", CANDIDATE, ValueType.INT32);
+        load.features = List.of(feature);
+
+        assertThat(load.loadFile(Path.of("src/test/resources/nanoparquet.parquet"))
+                        .error())
+                .isNull();
+        for (long id = 1; id <= 3; id++) {
+            assertThat(load.fetchValues(id)).containsEntry("like_count", FeatureValue.ofLongs(feature, 10 * id));
+        }
+    }
 }

@@ -198,6 +198,26 @@ class StringColumnTest {
                         "column 'body' is omitted: it has a string of more than 65536 UTF-8 bytes");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"AC\\\\DC", "a\\tb", "a\\nb"})
+    void backslashEscapeIsAmbiguousOnlyInATabSeparatedFile(String field) throws IOException {
+        assertThat(load.loadText("id\ttopic\n1\t" + field).error())
+                .asString()
+                .contains("line 2", "--csv-strings literal");
+        assertThat(load.fetchValues(1)).isNull();
+
+        assertThat(load.loadText("id,topic\n1," + field).error()).isNull();
+        selectCsvStrings(CsvStrings.LITERAL);
+        assertThat(load.loadText("id\ttopic\n2\t" + field).error()).isNull();
+        assertThat(List.of(fetchTopic(1), fetchTopic(2))).containsOnly(field);
+    }
+
+    @Test
+    void backslashThatStartsNoEscapeIsText() throws IOException {
+        assertThat(load.loadText("id\ttopic\n1\tAC\\DC").error()).isNull();
+        assertThat(fetchTopic(1)).isEqualTo("AC\\DC");
+    }
+
     private Draft inferAndLoad(Path file) throws IOException {
         Draft draft = CatalogInferrer.inferFeatures(List.of(file), ReadOptions.DEFAULT, CANDIDATE, "default");
         load.features = draft.features();

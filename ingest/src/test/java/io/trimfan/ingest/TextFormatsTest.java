@@ -12,6 +12,9 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.primitives.Bytes;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.ingest.file.CsvQuotes;
 import io.trimfan.ingest.file.CsvStrings;
@@ -449,5 +452,15 @@ class TextFormatsTest {
                         .doesNotContain("Exception", "`", "Feature");
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"t, 1", "f, 0", "T, 1", "F, 0"})
+    void readsBooleansOfOneLetter(String text, long expectedValue) throws IOException {
+        Feature feature = Feature.of("pinned", Scope.CANDIDATE, ValueType.BOOL);
+        load.features = List.of(feature);
+
+        assertThat(load.loadText("id,pinned\n1," + text).error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry("pinned", FeatureValue.ofLongs(feature, expectedValue));
     }
 }

@@ -69,10 +69,12 @@ public final class ElementCodec {
      * Floating-point text always does, as it does in the Python code that trains the models.
      */
     public static long encodeText(Feature feature, String text) {
-        if (feature.type() == ValueType.BOOL && Ascii.equalsIgnoreCase(text, "true")) {
+        if (feature.type() == ValueType.BOOL
+                && (Ascii.equalsIgnoreCase(text, "true") || Ascii.equalsIgnoreCase(text, "t"))) {
             return 1;
         }
-        if (feature.type() == ValueType.BOOL && Ascii.equalsIgnoreCase(text, "false")) {
+        if (feature.type() == ValueType.BOOL
+                && (Ascii.equalsIgnoreCase(text, "false") || Ascii.equalsIgnoreCase(text, "f"))) {
             return 0;
         }
         if (text.length() > MAX_TEXT_LENGTH || !DECIMAL_CHARACTERS.matchesAllOf(text)) {

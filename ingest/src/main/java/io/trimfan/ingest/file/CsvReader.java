@@ -267,7 +267,7 @@ final class CsvReader implements FeatureFileReader {
 
     private void decodeField(String text, int index, RowSink sink) {
         if (stringColumns.get(index)) {
-            String value = csvStrings.decodeField(text, sink.isNullable(slots[index]), names.get(index));
+            String value = csvStrings.decodeField(text, separator, sink.isNullable(slots[index]), names.get(index));
             if (value == null) {
                 sink.setNull(slots[index]);
             } else {

@@ -5,6 +5,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import com.google.common.base.CharMatcher;
 import io.trimfan.core.value.NullTexts;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,12 @@ public enum CsvStrings {
     private static final Set<String> NAN_TEXTS = Set.of("NaN", "nan");
     private static final Set<String> UNAMBIGUOUS_NULL_TEXTS = Set.of("", "\\N");
 
+    /** As PostgreSQL, MySQL and ClickHouse write them in tab-separated text. */
+    private static final Pattern BACKSLASH_ESCAPE = Pattern.compile("\\\\[\\\\'0bfnrtv]");
+
     /** Returns the string that the untrimmed {@code field} stands for, or null. */
     @Nullable
-    String decodeField(String field, boolean nullable, String columnName) {
+    String decodeField(String field, char separator, boolean nullable, String columnName) {
         String literal = UNAMBIGUOUS_NULL_TEXTS.contains(field) ? null : field;
         if (this == LITERAL || literal == null) {
             return literal;
@@ -39,6 +43,11 @@ public enum CsvStrings {
                     "value '%.100s' of '%s' is ambiguous: pass --csv-strings literal to store it as written, or"
                             + " --csv-strings normalized to %s",
                     field, columnName, meansNull ? "read it as null" : "remove its outer whitespace");
+        }
+        if (separator == '\t' && BACKSLASH_ESCAPE.matcher(field).find()) {
+            throw invalidArgument(
+                    "value '%.100s' of '%s' may have backslash escapes, which are not decoded: export the table in CSV format, or pass --csv-strings literal to store it as written",
+                    field, columnName);
         }
         return field;
     }

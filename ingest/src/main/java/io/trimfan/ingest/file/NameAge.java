@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +25,9 @@ final class NameAge {
     private static final Pattern UTC_OFFSET =
             Pattern.compile("\\+\\d\\d(:?\\d\\d)?|(?<=(:\\d\\d|T\\d{4,6})(\\.\\d{1,9})?)-\\d\\d(:?\\d\\d)?"
                     + "|(?<=\\d |T\\d\\d-\\d\\d(-\\d\\d)?)-\\d\\d:?\\d\\d(?!\\d)");
+    /** After a timestamp, whatever separators that has. */
+    private static final Pattern NEGATIVE_UTC_OFFSET = Pattern.compile("_?-\\d\\d\\D?(00|30|45)(?!\\d)");
+
     private static final Pattern TWELVE_HOUR_CLOCK = Pattern.compile("(?i)\\d[\\h_.-]?[ap]\\.?m(?![a-z])");
     private static final Pattern MONTH_NAME =
             Pattern.compile("(?i)(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec).*");
@@ -94,6 +98,10 @@ final class NameAge {
         if (isInTimestamp(name, numberIndex) && isInTimestamp(otherName, numberIndex)) {
             return number.length() == otherNumber.length() || otherNumber.length() <= 2;
         }
+        if (remainder.stream().skip(1).anyMatch(TWELVE_HOUR_CLOCK.asPredicate())
+                && DIGITS.matcher(name).matches()) {
+            return false;
+        }
         // No later number may outweigh a sequence number, as the month does in 31-01-27.
         return SEQUENCE_NUMBER.matcher(number).matches()
                 && SEQUENCE_NUMBER.matcher(otherNumber).matches()
@@ -110,7 +118,7 @@ final class NameAge {
 
     /** Whether the names have different offsets, and dates that are less than two days apart. */
     private static boolean mayUtcOffsetsReverseOrder(String name, String otherName) {
-        if (listMatches(UTC_OFFSET, name).equals(listMatches(UTC_OFFSET, otherName))) {
+        if (listUtcOffsets(name).equals(listUtcOffsets(otherName))) {
             return false;
         }
         List<Long> days = Stream.of(name, otherName)
@@ -123,16 +131,32 @@ final class NameAge {
         return days.size() < 2 || days.getLast() - days.getFirst() < 2;
     }
 
+    private static List<String> listUtcOffsets(String name) {
+        Stream<String> negativeOffsets = TIMESTAMP
+                .matcher(name)
+                .results()
+                .map(timestamp -> NEGATIVE_UTC_OFFSET.matcher(name).region(timestamp.end(), name.length()))
+                .filter(Matcher::lookingAt)
+                .map(Matcher::group);
+        return Stream.concat(listMatches(UTC_OFFSET, name).stream(), negativeOffsets)
+                .toList();
+    }
+
     private static boolean mayWrapAround(List<String> parentNames, String name, int number, int otherNumber) {
         // Days that are half a month apart are as close across the end of a month as within one.
         boolean areDistantDays = List.of("date", "dt", "ds", "day").contains(findUnit(name))
                 && otherNumber <= 31
                 && otherNumber - number >= 14;
+        // Days and hours wrap around within a year.
+        boolean lacksMonth = TIME_UNITS.indexOf(findUnit(name)) > TIME_UNITS.indexOf("week")
+                && !parentNames.isEmpty()
+                && findUnit(parentNames.getLast()).equals("year");
         return (areDistantDays || CYCLIC_UNITS.contains(findUnit(name)))
                 && !TIMESTAMP.matcher(name).find()
-                && parentNames.stream()
-                        .noneMatch(parent -> TIME_UNITS.contains(findUnit(parent))
-                                || TIMESTAMP.matcher(parent).find());
+                && (lacksMonth
+                        || parentNames.stream()
+                                .noneMatch(parent -> TIME_UNITS.contains(findUnit(parent))
+                                        || TIMESTAMP.matcher(parent).find()));
     }
 
     /** Whether the names at {@code index} are plain numbers and a later one descends, without a year above, as in {@code 31/01/27}. */

@@ -63,10 +63,12 @@ final class ParquetPageReader implements PageReader {
     }
 
     private final ColumnMetaData column;
+    private final ColumnDescriptor descriptor;
     private final InputStream input;
     private @Nullable PageHeader nextHeader;
 
-    ParquetPageReader(FileChannel file, ColumnMetaData column) {
+    ParquetPageReader(FileChannel file, ColumnMetaData column, ColumnDescriptor descriptor) {
+        this.descriptor = descriptor;
         this.column = column;
         long dictionaryOffset = column.getDictionary_page_offset();
         long dataOffset = column.getData_page_offset();
@@ -168,8 +170,8 @@ final class ParquetPageReader implements PageReader {
                 page.getNum_values(),
                 header.getUncompressed_page_size(),
                 null,
-                convertEncoding(page.getRepetition_level_encoding()),
-                convertEncoding(page.getDefinition_level_encoding()),
+                convertLevelEncoding(page.getRepetition_level_encoding(), descriptor.getMaxRepetitionLevel()),
+                convertLevelEncoding(page.getDefinition_level_encoding(), descriptor.getMaxDefinitionLevel()),
                 convertEncoding(page.getEncoding()));
     }
 
@@ -209,6 +211,11 @@ final class ParquetPageReader implements PageReader {
 
     private byte[] decompressBytes(byte[] compressed, int size) throws IOException {
         return ParquetCodecs.decompressPage(column.getCodec(), compressed, size);
+    }
+
+    /** A page stores no levels if {@code maxLevel} is 0, whichever encoding its header names. */
+    private static Encoding convertLevelEncoding(org.apache.parquet.format.Encoding encoding, int maxLevel) {
+        return maxLevel == 0 ? Encoding.RLE : convertEncoding(encoding);
     }
 
     private static Encoding convertEncoding(org.apache.parquet.format.Encoding encoding) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
 import org.apache.parquet.format.ColumnMetaData;
@@ -190,8 +191,9 @@ final class ParquetReader implements FeatureFileReader {
                     "column '%s' has %d values for %d rows",
                     field.getName(), chunk.getNum_values(), rowGroup.getNum_rows());
         }
+        ColumnDescriptor descriptor = field.toDescriptor();
         return new ColumnReaderImpl(
-                field.toDescriptor(), new ParquetPageReader(channel, chunk), new PrimitiveConverter() {}, null);
+                descriptor, new ParquetPageReader(channel, chunk, descriptor), new PrimitiveConverter() {}, null);
     }
 
     @Override
