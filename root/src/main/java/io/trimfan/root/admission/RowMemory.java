@@ -37,14 +37,17 @@ final class RowMemory {
         this.budget = budget;
     }
 
-    /** Whether a connection's first request may have large rows, so that other clients' rows are no estimate of its own. */
+    /** Whether a request may have large rows, and its connection has had no comparable request to estimate them from. */
     boolean needsSample(RecentRowSize rowSize, int candidateCount) {
-        return rowSize.isUnknown() && candidateCount * maxRowBytes.get() > WORKER_BUFFER_BYTES;
+        return rowSize.isUnknown()
+                ? candidateCount * maxRowBytes.get() > WORKER_BUFFER_BYTES
+                : rowSize.mayExceedEstimate(candidateCount, WORKER_BUFFER_BYTES);
     }
 
     long estimateRowBytes(RecentRowSize rowSize, Catalog catalog, int candidateCount) {
         long defaultBytes = needsSample(rowSize, candidateCount) ? 0 : lastRowBytes;
-        return candidateCount * Math.max(rowSize.getBytesOrDefault(defaultBytes), getFixedRowBytes(catalog));
+        return Math.max(
+                rowSize.estimateBytes(candidateCount, defaultBytes), candidateCount * getFixedRowBytes(catalog));
     }
 
     /** Reserves what a request is likely to need. An estimate alone refuses no request on an idle root. */
@@ -71,9 +74,9 @@ final class RowMemory {
         if (rowSizes.length > 0) {
             // The largest quarter is omitted, because an outlier would be multiplied by candidateCount.
             int keptCount = rowSizes.length - Math.round(rowSizes.length / 4f);
-            rowSize.recordRequest(Arrays.stream(rowSizes, 0, keptCount).sum() / keptCount);
+            rowSize.recordRequest(Arrays.stream(rowSizes, 0, keptCount).sum() / keptCount, candidateCount);
         }
-        long rowBytes = candidateCount * rowSize.getBytesOrDefault(lastRowBytes);
+        long rowBytes = rowSize.estimateBytes(candidateCount, lastRowBytes);
         long byteCount = Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, partitionCount));
         resizeReservation(reservation, Math.max(reservation.getByteCount(), byteCount));
     }
@@ -86,7 +89,7 @@ final class RowMemory {
             int partitionCount) {
         long candidateBytes = sumBytes(candidates);
         long meanRowBytes = candidateBytes / Math.max(1, candidates.getCount());
-        rowSize.recordRequest(meanRowBytes);
+        rowSize.recordRequest(meanRowBytes, candidates.getCount());
         lastRowBytes = meanRowBytes;
         maxRowBytes.accumulateAndGet(meanRowBytes, Math::max);
         long byteCount = computeBytes(sumBytes(user) + candidateBytes, candidates.getCount(), partitionCount);

@@ -1,24 +1,42 @@
 package io.trimfan.root.scoring;
 
-import java.util.concurrent.atomic.AtomicLong;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 
-/** The mean row size of recent requests. It follows a rise at once, and a fall gradually. Thread-safe. */
+/** The mean and the total row size of recent requests. Each follows a rise at once, and a fall gradually. Thread-safe. */
 public final class RecentRowSize {
     private static final long UNKNOWN = -1;
 
-    private final AtomicLong byteCount = new AtomicLong(UNKNOWN);
+    /** The mean of a few rows, such as one very large one, is no estimate for a request with many more. */
+    private static final int MAX_EXTRAPOLATION_FACTOR = 2;
 
-    public void recordRequest(long meanRowBytes) {
-        byteCount.accumulateAndGet(meanRowBytes, (recent, latest) -> Math.max(latest, (recent + latest) / 2));
+    @GuardedBy("this")
+    private long meanBytes = UNKNOWN;
+
+    @GuardedBy("this")
+    private long totalBytes;
+
+    public synchronized void recordRequest(long meanRowBytes, int rowCount) {
+        meanBytes = updateEstimate(meanBytes, meanRowBytes);
+        totalBytes = updateEstimate(totalBytes, meanRowBytes * rowCount);
     }
 
-    public boolean isUnknown() {
-        return byteCount.get() == UNKNOWN;
+    public synchronized boolean isUnknown() {
+        return meanBytes == UNKNOWN;
     }
 
-    /** Returns {@code defaultByteCount} if no request has been recorded. */
-    public long getBytesOrDefault(long defaultByteCount) {
-        long recent = byteCount.get();
-        return recent == UNKNOWN ? defaultByteCount : recent;
+    /** Returns the size of {@code rowCount} rows, which have {@code defaultRowBytes} each if no request has been recorded. */
+    public synchronized long estimateBytes(int rowCount, long defaultRowBytes) {
+        return isUnknown()
+                ? rowCount * defaultRowBytes
+                : Math.min(rowCount * meanBytes, MAX_EXTRAPOLATION_FACTOR * totalBytes);
+    }
+
+    /** Whether {@code rowCount} rows of the mean size exceed both {@code byteCount} and their estimate. */
+    public synchronized boolean mayExceedEstimate(int rowCount, long byteCount) {
+        return rowCount * meanBytes > Math.max(byteCount, estimateBytes(rowCount, 0));
+    }
+
+    private static long updateEstimate(long recent, long latest) {
+        return Math.max(latest, (recent + latest) / 2);
     }
 }

@@ -58,7 +58,7 @@ class RowMemoryTest {
     @Test
     void largeRowsRaiseTheEstimateOfOnlyTheirOwnConnection() {
         RecentRowSize smallRowSize = new RecentRowSize();
-        smallRowSize.recordRequest(100);
+        smallRowSize.recordRequest(100, 2000);
         memory.reserveRows(rowSize, memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1), USER, createRows(2000), 1);
 
         assertThat(memory.estimateRowBytes(rowSize, LIST_CATALOG, 2000)).isGreaterThan(RowMemory.WORKER_BUFFER_BYTES);
@@ -89,6 +89,27 @@ class RowMemoryTest {
         memory.reserveBySample(newRowSize, reservation, sample, 2000, 1);
 
         assertThat(reservation.getByteCount()).isEqualTo(2000 * Float.BYTES);
+    }
+
+    @Test
+    void requestForFewLargeRowsIsNotExtrapolatedToManyCandidates() {
+        memory.reserveRows(rowSize, memory.reserveEstimate(rowSize, LIST_CATALOG, 1, 1), USER, createRows(1), 1);
+
+        assertThat(memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1).getByteCount())
+                .isLessThan(3 << 16);
+    }
+
+    @Test
+    void requestForManyMoreLargeRowsThanBeforeIsEstimatedFromASample() {
+        rowSize.recordRequest(1 << 16, 1);
+        Reservation reservation = memory.reserveEstimate(rowSize, LIST_CATALOG, 2000, 1);
+        assertThat(memory.needsSample(rowSize, 100)).isFalse();
+        assertThat(memory.needsSample(rowSize, 2000)).isTrue();
+
+        memory.reserveBySample(rowSize, reservation, createRows(8), 2000, 1);
+
+        assertThat(reservation.getByteCount()).isGreaterThan(2000 << 16);
+        assertThat(memory.needsSample(rowSize, 2000)).isFalse();
     }
 
     @Test
