@@ -16,7 +16,7 @@ import org.apache.zookeeper.common.X509Exception.SSLContextException;
 
 /** Asks all members for their status at once. ZooKeeper's client tries one at a time, so each unresponsive one costs it 3.3 s. */
 final class QuorumProbe {
-    private static final int TIMEOUT_MILLIS = 3000;
+    static final int TIMEOUT_MILLIS = 3000;
 
     private enum Status {
         UNRESPONSIVE,

@@ -34,8 +34,8 @@ public final class RegistrySession implements AutoCloseable {
     /** Covers a leader election, and one connection attempt to an unresponsive member. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(6);
 
-    private static final Duration DISCONNECTED_CLOSE_TIMEOUT = Duration.ofMillis(100);
-    private static final int MAX_RETRY_DELAY_MILLIS = 40;
+    static final Duration DISCONNECTED_CLOSE_TIMEOUT = Duration.ofMillis(100);
+    static final int MAX_RETRY_DELAY_MILLIS = 40;
 
     private final String connectString;
     private final AccessPolicy accessPolicy;

@@ -1,0 +1,46 @@
+package io.trimfan.registry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.node.Credentials;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import org.apache.jute.BinaryInputArchive;
+import org.apache.zookeeper.proto.ConnectRequest;
+import org.junit.jupiter.api.Test;
+
+/** Bounds the time of a command whose registry is unresponsive. {@code RegistrySessionTest} shows that it makes two attempts. */
+class RegistryTimeoutTest {
+    private static final int MEMBER_COUNT = 3;
+
+    /** ZooKeeper's client sleeps for a random time below this before it tries the next member. */
+    private static final int MAX_RECONNECT_DELAY_MILLIS = 1000;
+
+    @Test
+    void timeoutsOfTwoAttemptsAndTheCloseTotalUnderEightSeconds() throws IOException {
+        // ZooKeeper's client divides the requested session timeout among the members.
+        long attemptMillis = readRequestedSessionTimeoutMillis() / MEMBER_COUNT;
+        long retryMillis = RegistrySession.MAX_RETRY_DELAY_MILLIS + MAX_RECONNECT_DELAY_MILLIS + attemptMillis;
+
+        // The probe runs during the retry.
+        assertThat(attemptMillis
+                        + Math.max(retryMillis, QuorumProbe.TIMEOUT_MILLIS)
+                        + RegistrySession.DISCONNECTED_CLOSE_TIMEOUT.toMillis())
+                .isLessThan(8000);
+    }
+
+    private static int readRequestedSessionTimeoutMillis() throws IOException {
+        try (ServerSocket member = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                RegistrySession _ = new RegistrySession("127.0.0.1:" + member.getLocalPort(), Credentials.NONE);
+                Socket connection = member.accept()) {
+            DataInputStream input = new DataInputStream(connection.getInputStream());
+            input.skipNBytes(Integer.BYTES); // The frame's length.
+            ConnectRequest request = new ConnectRequest();
+            request.deserialize(new BinaryInputArchive(input), "connect");
+            return request.getTimeOut();
+        }
+    }
+}
