@@ -67,11 +67,18 @@ final class OpenLoopClient {
     /** Sends Poisson arrivals. Responses that are still due at the end are added to the outcome later. */
     @CanIgnoreReturnValue
     Outcome offerLoad(int requestsPerSecond, int seconds) {
+        Outcome outcome = scheduleLoad(requestsPerSecond, seconds);
+        cluster.events.advanceMillis(1000L * seconds);
+        return outcome;
+    }
+
+    /** Like {@link #offerLoad}, but does not advance the clock. */
+    @CanIgnoreReturnValue
+    Outcome scheduleLoad(int requestsPerSecond, int seconds) {
         Outcome outcome = new Outcome();
         for (double offset = 0; offset < seconds; offset += cluster.random.nextExponential() / requestsPerSecond) {
             cluster.events.scheduleAt(cluster.events.getNanoTime() + (long) (1e9 * offset), () -> sendRequest(outcome));
         }
-        cluster.events.advanceMillis(1000L * seconds);
         return outcome;
     }
 
@@ -88,8 +95,13 @@ final class OpenLoopClient {
             engine.invalidateRows(Scope.USER, new long[] {request.getQuery().userId()});
         }
         CompletableFuture<ScoreResult> received = new CompletableFuture<>();
-        var _ = engine.score(request.getQuery(), permit)
-                .thenAccept(result -> uplink.sendBytes(this, RESPONSE_BYTES, () -> received.complete(result)));
+        var _ = engine.score(request.getQuery(), permit).thenAccept(result -> {
+            if (uplink == null) {
+                received.complete(result);
+            } else {
+                uplink.sendBytes(this, RESPONSE_BYTES, () -> received.complete(result));
+            }
+        });
         cluster.events.scheduleAfterMillis(timeout.toMillis(), () -> {
             if (received.isDone()) {
                 request.checkResult(received.join());

@@ -6,15 +6,20 @@ import io.trimfan.core.canary.Analysis;
 import io.trimfan.core.canary.Check;
 import io.trimfan.core.canary.Verdict;
 import io.trimfan.core.deployment.Canary;
+import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shadow canaries, and what roots record of a canary. Every response is also checked against the reference. */
 @ExtendWith(QuietLogs.class)
 class ShadowScenarioTest {
+    private static final int REQUEST_COUNT = 100;
+
     @AutoClose
     private final SimulatedCluster cluster = new SimulatedCluster(1, 2);
 
@@ -75,6 +80,20 @@ class ShadowScenarioTest {
     }
 
     @Test
+    void callsBehindASlowShadowWithALongDeadlineAreComplete() {
+        assertThat(runBesideSlowShadows(Duration.ofSeconds(1), Duration.ofSeconds(1)))
+                .hasSize(REQUEST_COUNT)
+                .allMatch(CheckedRequest::isComplete);
+    }
+
+    @Test
+    @ExpectedToFail("Record 22: a shadow call holds its leaf for half of its own deadline, not of the shortest")
+    void callsBehindASlowShadowWithALongerDeadlineThanTheirsAreComplete() {
+        assertThat(runBesideSlowShadows(Duration.ofSeconds(1), ScoreQuery.DEFAULT_TIMEOUT))
+                .allMatch(CheckedRequest::isComplete);
+    }
+
+    @Test
     void newShareKeepsObservationsAndNewCanaryDoesNot() {
         String version = startShadow();
         cluster.runTraffic(1000);
@@ -103,6 +122,22 @@ class ShadowScenarioTest {
 
         assertThat(cluster.analyzeCanary("share").reasons())
                 .anyMatch(reason -> reason.startsWith("failure_share") && reason.contains("beyond"));
+    }
+
+    /** One root gets requests with {@code longTimeout}, and the other with {@code timeout}. A shadow call would take 2 s. */
+    private List<ScoreResult> runBesideSlowShadows(Duration longTimeout, Duration timeout) {
+        String version = startShadow();
+        cluster.leaves
+                .values()
+                .forEach(leaf -> leaf.process().scoringNanos =
+                        scoredVersion -> scoredVersion.equals(version) ? 2_000_000_000 : 0);
+        for (int index = 0; index < REQUEST_COUNT; index++) {
+            cluster.sendRequest(cluster.roots.get(index % 2), index % 2 == 0 ? longTimeout : timeout);
+            cluster.events.advanceMillis(50);
+        }
+        cluster.events.advanceMillis(longTimeout.toMillis());
+        assertThat(cluster.analyzeCanary("click").canary().callCount()).isPositive();
+        return cluster.results;
     }
 
     private String startShadow() {

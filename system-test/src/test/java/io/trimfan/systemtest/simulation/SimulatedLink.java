@@ -76,7 +76,10 @@ final class SimulatedLink implements Link {
             int index = random.nextInt(bytes.readableBytes());
             bytes.setByte(index, bytes.getByte(index) ^ (1 << random.nextInt(Byte.SIZE)));
         }
-        if (message instanceof Message.ScoreRequest || message instanceof Message.ScoreReply) {
+        if (message instanceof Message.ScoreRequest) {
+            lastDeliveryNanos =
+                    Math.max(lastDeliveryNanos, process.consumeFrameCpu(process.byteCpuNanos * bytes.readableBytes()));
+        } else if (message instanceof Message.ScoreReply) {
             consumeFrameCpu(scoringNanos);
         }
         if (peer.process.crashed) {

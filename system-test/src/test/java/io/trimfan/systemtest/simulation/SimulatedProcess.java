@@ -27,6 +27,9 @@ final class SimulatedProcess implements Scheduler {
     /** The CPU time of each score request or reply that the process sends. */
     long frameCpuNanos;
 
+    /** The CPU time that a root takes in addition for each byte of a score request. */
+    long byteCpuNanos;
+
     /** The CPU time that a leaf takes to score one frame with a version. */
     ToLongFunction<String> scoringNanos = _ -> 0;
     /** The CPU time that a leaf takes in addition for each row. */
