@@ -38,6 +38,7 @@ The fixture of the last gave every incomplete outcome a latency of 500 ms, and n
 The deadline now starts earlier by the age of the connection's latest data, from `TCP_INFO`, if that exceeds 10 ms. It costs one system call per request. A request that has waited out its deadline
 is not scored: a loaded root refuses it, and a nearly idle one lists every partition as missing. So a stall of the root now shows as refusals where it showed as late responses.
 `SlowClientTest.timeInTheSocketCountsTowardsTheDeadline` and `StarvedRootTest` together replace the test that was expected to fail, whose fake service had no deadline to apply.
+`PausedRootDeadlineTest` follows two requests from the socket of a real, paused root to their responses.
 
 ## Still open
 

@@ -12,6 +12,7 @@ A plain deadline of 7 s was rejected. A command that starts as the leader is pau
 The probe tells the two cases apart, and takes any answer that it does not understand for a member that serves.
 
 **Tests.** `RegistrySessionTest.closeDoesNotWaitForUnresponsiveMember` and `commandFailsAfterTwoAttemptsIfEveryMemberIsUnresponsive`. The second replaced a limit of 8 s, which a busy
-machine would exceed, with the count of attempts.
+machine would exceed, with the count of attempts. `RegistryTimeoutTest` restores the limit without a clock: it adds up the timeouts of those attempts, from the
+session timeout that the client really requests, with the delays between them and the close. The sum is 7.8 s.
 
 **Cost.** One more connection per member, once per process that starts during a fault. A command that was connected before the members paused still takes the longer way.

@@ -17,8 +17,9 @@ not bytes. Collections were a wrong guess for most of it: 3 of that run's 93 pau
 rows' bytes in the cost, and to refuse the costliest requests first.
 
 **Test.** `LinkBacklogTest.backlogOfLargeRowsRefusesOnlyLargeRequests`,
-`RowMemoryTest.newConnectionBesideLargeRowsIsEstimatedFromASampleOfItsOwnRows` and `LargeRowWorkerTest`. The remainder has no test, since
-the simulation charges no CPU time for bytes.
+`RowMemoryTest.newConnectionBesideLargeRowsIsEstimatedFromASampleOfItsOwnRows` and `LargeRowWorkerTest`. For the remainder, `MixedRowSizeTest`
+charges a simulated root CPU time per byte. Beside 100 large requests per second, 111 of 146 small requests are refused, so that test is
+expected to fail. A fix must move the refusal from a request's headers to after its decoding, or judge by its connection, and was not tried.
 
 **Cost.** On such a root, a connection's first request can take one more read of the store. Beside large requests, small ones can overload
 the link for up to 1 s before they are refused.

@@ -22,4 +22,8 @@ was rejected, since only a garbage collection frees its native memory.
 **Tests.** `LeafSessionTest.onlyShadowFrameIsInterruptedAfterHalfOfItsTimeout`. `CompiledModelTest` interrupts every scorer at random points and compares the next batch with the reference.
 `ShadowScenarioTest.shadowThatExceedsTheDeadlineCostsNoResponses` covers the root; its simulated link stands in for the interruption, with the leaf's formula.
 
-**Cost.** A shadow call that needs over half of the deadline counts as failed, and as a rejection with the reason `NOT_SERVING`. A request with a much shorter deadline than the shadow's can still miss it.
+**Cost.** A shadow call that needs over half of the deadline counts as failed, and as a rejection with the reason `NOT_SERVING`.
+
+**Still open.** A request with a much shorter deadline than the shadow's can miss it. `ShadowScenarioTest.callsBehindASlowShadowWithALongDeadlineAreComplete` passes
+with deadlines of 1 s. The test beside it gives half of the requests 120 ms, and is expected to fail. Limiting a shadow by the shortest recent deadline was not tried: a few
+calls with a very short deadline would then fail a healthy canary.
