@@ -261,6 +261,11 @@ final class BackedFeatureStore implements FeatureStore {
     }
 
     @Override
+    public void stopWrites() {
+        writer.close();
+    }
+
+    @Override
     public void close() {
         feeds.forEach(FeedThread::close);
         writer.close();

@@ -135,6 +135,9 @@ public interface FeatureStore extends AutoCloseable {
     @Nullable
     CommitTracker findCommitTracker();
 
+    /** Fails the queued writes and all later ones, and returns when the commits in progress have ended. */
+    void stopWrites();
+
     /** Releases threads and connections. Unacknowledged writes fail. */
     @Override
     void close();

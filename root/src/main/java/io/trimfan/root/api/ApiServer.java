@@ -42,8 +42,10 @@ public final class ApiServer implements AutoCloseable {
 
     private final ClientPort port;
     private final AtomicBoolean draining;
+    private final FeatureStore store;
 
-    private ApiServer(ClientPort port, AtomicBoolean draining) {
+    private ApiServer(ClientPort port, AtomicBoolean draining, FeatureStore store) {
+        this.store = store;
         this.port = port;
         this.draining = draining;
     }
@@ -95,7 +97,7 @@ public final class ApiServer implements AutoCloseable {
             operatorRoutes.addHttpRoutes(builder);
             operatorRoutes.addGrpcRoutes(builder, eventLoops);
         });
-        return new ApiServer(port, draining);
+        return new ApiServer(port, draining, store);
     }
 
     static ApiMethod createScoreMethod(ScoreHandler handler) {
@@ -144,6 +146,7 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void close() {
         draining.set(true);
-        port.close();
+        // A client continues on another root after an error, so a failed write must not apply later.
+        port.drainCalls(store::stopWrites);
     }
 }

@@ -14,7 +14,7 @@ public interface ChangeWriter extends AutoCloseable {
         return 0;
     }
 
-    /** Applies the queued changes, and stops. */
+    /** Fails the queued changes, and returns when the commits in progress have ended. May be repeated. */
     @Override
     void close();
 }

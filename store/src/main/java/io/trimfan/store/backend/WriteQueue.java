@@ -50,7 +50,7 @@ public final class WriteQueue implements ChangeWriter {
 
     private synchronized void enqueueBatch(Batch batch) {
         if (closed) {
-            throw new TrimfanException(Code.UNAVAILABLE, "the feature store is closed");
+            throw createClosedError();
         }
         if (queuedBytes + batch.byteCount() > MAX_QUEUED_BYTES) {
             throw new TrimfanException(
@@ -63,6 +63,10 @@ public final class WriteQueue implements ChangeWriter {
         queuedBytes += batch.byteCount();
         batches.add(batch);
         notifyAll();
+    }
+
+    public static TrimfanException createClosedError() {
+        return new TrimfanException(Code.UNAVAILABLE, "the feature store is closed");
     }
 
     private void runWriter() {
@@ -122,10 +126,13 @@ public final class WriteQueue implements ChangeWriter {
 
     @Override
     public void close() {
+        List<Batch> unstarted;
         synchronized (this) {
             closed = true;
+            unstarted = removeAllBatches();
             notifyAll();
         }
+        unstarted.forEach(batch -> batch.result().completeExceptionally(createClosedError()));
         Uninterruptibles.joinUninterruptibly(writerThread);
     }
 }

@@ -41,6 +41,7 @@ final class ReplicatedWriter implements ChangeWriter {
     private final List<ShardWriter> writers = new ArrayList<>();
     private final List<WriteQueue> queues = new ArrayList<>();
     private final AtomicIntegerArray pendingWriteCounts;
+    private volatile boolean closed;
 
     ReplicatedWriter(NodeConnector connector, ConnectionPool pool, List<ShardClient> shards, LayoutCache layouts) {
         this.connector = connector;
@@ -127,6 +128,10 @@ final class ReplicatedWriter implements ChangeWriter {
 
     private Commit commitChanges(
             ShardClient shard, ShardWriter writer, Map<GroupLayout, Long> storedLayouts, List<RowChange> changes) {
+        if (closed) {
+            // The remaining slices of a commit could take minutes.
+            throw WriteQueue.createClosedError();
+        }
         // Nodes that have restarted since a layout was stored may have old disks, which lack it.
         long startNanos = System.nanoTime();
         long handshakeNanos = pool.getLastHandshakeNanos();
@@ -181,6 +186,7 @@ final class ReplicatedWriter implements ChangeWriter {
 
     @Override
     public void close() {
+        closed = true;
         queues.forEach(WriteQueue::close);
     }
 }

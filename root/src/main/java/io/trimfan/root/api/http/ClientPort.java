@@ -39,6 +39,9 @@ public final class ClientPort implements AutoCloseable {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration DRAIN_QUIET_PERIOD = Duration.ofMillis(200);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LAST_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
+    // Armeria must not abort a call whose write can still apply, so drainCalls ends the connections long before this.
+    private static final Duration ABORT_TIMEOUT = Duration.ofMinutes(10);
 
     private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -103,7 +106,7 @@ public final class ClientPort implements AutoCloseable {
                 .http2MaxResetFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
                 .gracefulShutdown(GracefulShutdown.builder()
                         .quietPeriod(DRAIN_QUIET_PERIOD)
-                        .timeout(DRAIN_TIMEOUT)
+                        .timeout(ABORT_TIMEOUT)
                         .build())
                 .errorHandler(new HttpErrorRenderer())
                 .childChannelPipelineCustomizer(pipeline -> {
@@ -117,7 +120,7 @@ public final class ClientPort implements AutoCloseable {
                     UnsentResponses.reserveCall(context);
                     if (draining || ConnectionAge.isExpired(context)) {
                         // Once the server is stopping, the end of this duration aborts the calls in progress.
-                        var _ = context.initiateConnectionShutdown(DRAIN_TIMEOUT);
+                        var _ = context.initiateConnectionShutdown(ABORT_TIMEOUT);
                     }
                     return delegate.serve(context, request);
                 });
@@ -130,13 +133,23 @@ public final class ClientPort implements AutoCloseable {
     /**
      * Refuses new connections, tells each active client to move (GOAWAY or {@code Connection: close}) while still
      * serving its requests, and returns when the connections are closed. The threads end shortly afterwards.
+     *
+     * @param workStopper ends the work of the calls that outlast the drain, before they are aborted
      */
-    @Override
-    public void close() {
+    public void drainCalls(Runnable workStopper) {
         // Armeria alone accepts connections until traffic stops, and aborts the calls in progress if it never does.
         listeners.close().awaitUninterruptibly();
         draining = true;
         var _ = server.stop();
-        connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis());
+        if (!connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis())) {
+            workStopper.run();
+            connections.newCloseFuture().awaitUninterruptibly(LAST_RESPONSE_TIMEOUT.toMillis());
+            var _ = connections.close();
+        }
+    }
+
+    @Override
+    public void close() {
+        drainCalls(() -> {});
     }
 }
