@@ -301,6 +301,18 @@ class FeatureWriteApiTest extends AbstractApiTest {
         }
     }
 
+    @Test
+    void updateWithoutGroupsRefusesAnEventTimeThatMayBeAFeature() {
+        Feature time = Feature.of("event_time_ms", Scope.USER, ValueType.INT64).withGroup("activity");
+        api.service.catalog = api.service.catalog.merge(Catalog.of(List.of(time)));
+        String body = "{\"scope\":\"user\",%s\"rows\":[{\"id\":1,\"age\":20,\"event_time_ms\":1}]}";
+
+        assertError(api.postJson("/v1/features/update", body.formatted("")), 400, "INVALID_ARGUMENT", "set groups");
+        assertThat(api.postJson("/v1/features/update", body.formatted("\"groups\":[\"default\"],"))
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
     private static String formatCall(String path, String body, String connection) {
         return "POST %s HTTP/1.1\r\nHost: localhost\r\nConnection: %s\r\nContent-Length: %d\r\n\r\n%s"
                 .formatted(path, connection, body.length(), body);

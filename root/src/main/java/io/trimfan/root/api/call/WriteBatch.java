@@ -45,6 +45,7 @@ public final class WriteBatch {
 
     private final Scope scope;
     private final Mode mode;
+    private final boolean hasSeveralImplicitGroups;
     private final List<GroupLayout> layouts;
     private final List<EntityEvent> events = new ArrayList<>();
 
@@ -71,6 +72,7 @@ public final class WriteBatch {
         List<FeatureGroup> groups = mode == Mode.UPDATE && groupNames.isEmpty()
                 ? catalog.getGroups(scope)
                 : catalog.selectGroups(scope, groupNames);
+        hasSeveralImplicitGroups = groupNames.isEmpty() && groups.size() > 1;
         layouts = groups.stream().map(WriteBatch::getLayout).toList();
         ttlSecondsByGroup = catalog.resolveTtls(groups, ttlSeconds);
         ttlSource = ttlSeconds == null ? TtlSource.CATALOG : TtlSource.REQUEST;
@@ -82,6 +84,11 @@ public final class WriteBatch {
 
     private static synchronized GroupLayout getLayout(FeatureGroup group) {
         return LAYOUTS.getValue(group);
+    }
+
+    /** Whether the request names no group and selects several, which includes any that its sender does not know. */
+    public boolean hasSeveralImplicitGroups() {
+        return hasSeveralImplicitGroups;
     }
 
     public boolean hasField(String featureName) {

@@ -86,6 +86,10 @@ final class WriteJsonReader {
                     rowId = ValueJson.readEntityId(parser, key);
                 } else if (key.equals(EVENT_TIME_KEY) && !batch.hasField(key)) {
                     rowEventTimeMillis = readEventTime(parser);
+                } else if (key.equals(EVENT_TIME_KEY) && batch.hasSeveralImplicitGroups()) {
+                    throw invalidArgument(
+                            "'%s' is both a row's event time and a feature of this scope; set groups, with that feature's group only if the key is the feature",
+                            key);
                 } else {
                     WriteBatch.Field field = batch.getField(key);
                     field.setValue(ValueJson.readValue(parser, field.feature()));
