@@ -38,6 +38,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeatureWriteApiTest extends AbstractApiTest {
     @Test
@@ -311,6 +312,16 @@ class FeatureWriteApiTest extends AbstractApiTest {
         assertThat(api.postJson("/v1/features/update", body.formatted("\"groups\":[\"default\"],"))
                         .statusCode())
                 .isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail("K370: the key can be the event time or the feature, so the update is refused")
+    void updateWithoutGroupsKeepsWorkingBesideAFeatureNamedLikeItsEventTime() {
+        Feature time = Feature.of("event_time_ms", Scope.USER, ValueType.INT64).withGroup("activity");
+        api.service.catalog = api.service.catalog.merge(Catalog.of(List.of(time)));
+        String body = "{\"scope\":\"user\",\"rows\":[{\"id\":1,\"age\":20,\"event_time_ms\":1}]}";
+
+        assertThat(api.postJson("/v1/features/update", body).statusCode()).isEqualTo(200);
     }
 
     private static String formatCall(String path, String body, String connection) {
