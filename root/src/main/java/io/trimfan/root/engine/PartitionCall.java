@@ -57,6 +57,7 @@ final class PartitionCall implements Attempt.Listener {
     private boolean hasFailedAttempt;
     private @Nullable Reason failureReason;
     private int resendCount;
+    private boolean mayHedge = true;
     private boolean done;
 
     PartitionCall(CallContext context, PartitionTarget target, ReplicaSet replicas, Listener listener) {
@@ -149,6 +150,7 @@ final class PartitionCall implements Attempt.Listener {
                 startAttempt(other, AttemptKind.FAILOVER);
             }
         } else if (allowsHedge
+                && mayHedge
                 && !isDelayShared
                 && isOtherWarm
                 && nowNanos - latest.getLatestFrame().sentNanos() >= delayNanos) {
@@ -210,7 +212,8 @@ final class PartitionCall implements Attempt.Listener {
                 resendCount == MAX_RESEND_COUNT);
     }
 
-    // Any other pending attempt is late. It is still the better chance if the store has failed.
+    // Any other pending attempt is late. It is still the better chance if the store has failed, unless its leaf is
+    // suspected.
     @Override
     public void onValuesUnavailable(Attempt attempt, LoadOutcome outcome, BitSet candidates) {
         if (target.isShadow()) {
@@ -222,7 +225,15 @@ final class PartitionCall implements Attempt.Listener {
         if (outcome == LoadOutcome.CHANGED) {
             listener.requestRestart();
         }
-        if (done || findLatestPendingAttempt() != null) {
+        if (done) {
+            return;
+        }
+        if (findLatestPendingAttempt() != null && attempt.getKind() != AttemptKind.FAILOVER) {
+            if (attempt.getKind() == AttemptKind.HEDGE) {
+                // The replica stays eligible for a failover.
+                attempts.remove(attempt);
+                mayHedge = false;
+            }
             return;
         }
         if (attempt.getConnection().getAnnouncement() == null) {

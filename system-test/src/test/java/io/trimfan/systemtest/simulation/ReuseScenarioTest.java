@@ -285,6 +285,21 @@ class ReuseScenarioTest {
                 .containsOnly(UnscoredReason.FETCH_FAILED);
     }
 
+    @Test
+    void failoverInAnOutageScoresTheRowsWhoseValuesTheRootHas() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        fixture.restartLeaf("p2-1");
+        cluster.events.advanceMillis(1000);
+        cluster.store.available = false;
+        cluster.getLeafProcess("p2-0").pauseMillis(5000);
+
+        for (int count = 0; count < 5; count++) {
+            assertThat(scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST))
+                            .missingPartitions())
+                    .isEmpty();
+        }
+    }
+
     /** The first fetch waits for the stalled shard, which leaves no time to start again once a leaf lacks one of its rows. */
     @ParameterizedTest
     @ValueSource(ints = {64, 96, 128})
