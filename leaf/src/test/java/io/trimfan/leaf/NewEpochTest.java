@@ -98,6 +98,17 @@ class NewEpochTest {
         assertThat(models.getState().activeModel().getName().version()).isEqualTo("2");
     }
 
+    @Test
+    @ExpectedToFail("K325: a leaf serves its active version until it has loaded the one of that name in the new epoch")
+    void lostActiveVersionIsNotServedUnderItsReusedName() {
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+
+        // Version 2 was lost, and another file was deployed under its name.
+        followDeployment(Deployment.of("click", "1", 2, CHANGE).deployVersion("2", CHANGE), 30_000);
+
+        assertThat(models.getState().activeModel()).isNull();
+    }
+
     private void followDeployment(Deployment next, long untilMillis) {
         models.updateDesiredState(new DesiredState(TOPOLOGY, next));
         scheduler.advanceToMillis(untilMillis);
