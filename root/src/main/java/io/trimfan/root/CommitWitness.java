@@ -24,14 +24,16 @@ public final class CommitWitness implements AutoCloseable {
 
     private final RegistrySession session;
     private final CommitTracker tracker;
+    private final String storeName;
     private final CountDownLatch closeLatch = new CountDownLatch(1);
     private final Thread thread;
     private volatile Position reportedPosition = Position.NONE;
     private boolean isFailing;
 
-    private CommitWitness(RegistrySession session, CommitTracker tracker) {
+    private CommitWitness(RegistrySession session, CommitTracker tracker, String storeName) {
         this.session = session;
         this.tracker = tracker;
+        this.storeName = storeName;
         // A restored registry has no report.
         session.addConnectionListener(_ -> reportedPosition = Position.NONE);
         thread = Thread.ofPlatform().name("commit-witness").daemon().start(this::runReports);
@@ -39,9 +41,14 @@ public final class CommitWitness implements AutoCloseable {
 
     /** Blocks until the store has been compared with the registry's report. Throws if the registry cannot be read. */
     public static CommitWitness start(RegistrySession session, CommitTracker tracker) {
-        findRecordedPosition(session, tracker.getStoreName()).ifPresent(tracker::requirePosition);
+        return start(session, tracker, tracker.getStoreName());
+    }
+
+    /** Uses the report of {@code storeName}, for a tracker that reaches that store under another host name. */
+    public static CommitWitness start(RegistrySession session, CommitTracker tracker, String storeName) {
+        findRecordedPosition(session, storeName).ifPresent(tracker::requirePosition);
         tracker.enableSweeps();
-        return new CommitWitness(session, tracker);
+        return new CommitWitness(session, tracker, storeName);
     }
 
     /** Blocks. Throws if the registry cannot be read. */
@@ -73,7 +80,7 @@ public final class CommitWitness implements AutoCloseable {
             // A power loss must not take the server back before the report.
             tracker.awaitDurability();
             CommitReports.Report report = new CommitReports.Report(position.epoch(), position.commitCount());
-            session.runOperation(znodes -> CommitReports.advanceReport(znodes, tracker.getStoreName(), report));
+            session.runOperation(znodes -> CommitReports.advanceReport(znodes, storeName, report));
             reportedPosition = position;
         }
     }

@@ -55,11 +55,15 @@ class ValkeyLossTest {
         assertThat(loadLikes(3).exitCode()).isZero();
         Path backup = directory.resolve("features-backup");
         cluster.runCommand("features", "backup", backup);
+        String aliasUri = valkey.getUri().replace("127.0.0.1", "localhost");
+        assertThat(aliasUri).contains("localhost");
         // Each command gets a disk without the note that the previous one left.
         for (Object[] arguments : new Object[][] {
             {"admin", "store-status"},
             {"features", "get", 1, "--scope=candidate"},
             {"features", "delete", 1, "--scope=candidate"},
+            {"features", "delete", 1, "--scope=candidate", "--feature-store", aliasUri},
+            {"features", "copy", "--from", aliasUri, "--to", "sqlite:" + directory.resolve("alias-copy.db")},
             {"features", "backup", directory.resolve("stale-backup")},
             {"features", "copy", "--from", valkey.getUri(), "--to", "sqlite:" + directory.resolve("copy.db")}
         }) {

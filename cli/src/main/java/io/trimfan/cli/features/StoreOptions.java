@@ -70,7 +70,7 @@ final class StoreOptions {
 
     /** See {@link ClusterOption#startWitness}. */
     void startWitness(FeatureStore openStore, boolean allowsUnchecked, Closer closer) {
-        store.getCluster().startWitness(openStore, allowsUnchecked, closer);
+        store.getCluster().startWitness(store.getUri(), openStore, allowsUnchecked, closer);
     }
 
     Catalog fetchCatalog() {

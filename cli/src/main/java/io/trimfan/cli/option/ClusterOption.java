@@ -78,8 +78,8 @@ public final class ClusterOption {
      * @param allowsUnchecked whether a registry that cannot be read only causes a warning
      */
     public void compareStoreWithRegistry(String storeUri, boolean allowsUnchecked) {
-        String storeName = StoreUri.findTrackedStoreName(storeUri);
-        if (storeName != null && isClusterStore(storeName)) {
+        String storeName = findTrackedStoreName(storeUri);
+        if (storeName != null) {
             findRecordedPosition(storeName, allowsUnchecked).ifPresent(position -> {
                 try (FeatureStore store = FeatureStore.open(storeUri)) {
                     CommitTracker tracker = Objects.requireNonNull(store.findCommitTracker());
@@ -95,15 +95,16 @@ public final class ClusterOption {
      *
      * @param allowsUnchecked whether a registry that cannot be read only causes a warning
      */
-    public void startWitness(FeatureStore store, boolean allowsUnchecked, Closer closer) {
+    public void startWitness(String storeUri, FeatureStore store, boolean allowsUnchecked, Closer closer) {
         CommitTracker tracker = store.findCommitTracker();
-        if (tracker == null || !isClusterStore(tracker.getStoreName())) {
+        String storeName = tracker == null ? null : findTrackedStoreName(storeUri);
+        if (tracker == null || storeName == null) {
             return;
         }
         try {
             RegistryClient client = connectRegistry();
             var _ = closer.register(client::close);
-            var _ = closer.register(CommitWitness.start(client.getSession(), tracker)::close);
+            var _ = closer.register(CommitWitness.start(client.getSession(), tracker, storeName)::close);
         } catch (TrimfanException e) {
             if (!allowsUnchecked) {
                 throw e;
@@ -112,10 +113,10 @@ public final class ClusterOption {
         }
     }
 
-    private boolean isClusterStore(String storeName) {
-        return file != null
-                && storeName.equals(
-                        StoreUri.findTrackedStoreName(readClusterFile().featureStore()));
+    private @Nullable String findTrackedStoreName(String storeUri) {
+        return file == null
+                ? null
+                : StoreUri.findTrackedStoreName(storeUri, readClusterFile().featureStore());
     }
 
     private Optional<Position> findRecordedPosition(String storeName, boolean allowsUnchecked) {

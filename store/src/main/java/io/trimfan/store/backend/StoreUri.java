@@ -8,9 +8,12 @@ import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
+import java.net.InetAddress;
 import java.net.URLDecoder;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -74,6 +77,23 @@ public sealed interface StoreUri {
         /** See {@link CommitTracker#getStoreName}. */
         public String getStoreName() {
             return addresses.getFirst() + "/" + database;
+        }
+
+        private boolean isSameDatabase(Valkey other) {
+            HostAndPort address = addresses.getFirst();
+            HostAndPort otherAddress = other.addresses.getFirst();
+            return database == other.database
+                    && address.getPort() == otherAddress.getPort()
+                    && (address.equals(otherAddress)
+                            || !Collections.disjoint(resolveHost(address), resolveHost(otherAddress)));
+        }
+
+        private static List<InetAddress> resolveHost(HostAndPort address) {
+            try {
+                return List.of(InetAddress.getAllByName(address.getHost()));
+            } catch (UnknownHostException _) {
+                return List.of();
+            }
         }
 
         private static Valkey parse(Matcher parts) {
@@ -200,10 +220,21 @@ public sealed interface StoreUri {
                 : uri;
     }
 
-    /** Returns the {@link CommitTracker#getStoreName} of the store at {@code uri}, or null if it has no tracker. */
-    static @Nullable String findTrackedStoreName(String uri) {
+    /**
+     * Returns the {@link CommitTracker#getStoreName} of {@code clusterUri}, if {@code uri} is that store under any host name and
+     * both have a tracker. May block to resolve the names.
+     */
+    static @Nullable String findTrackedStoreName(String uri, String clusterUri) {
+        Valkey store = findTrackedStore(uri);
+        Valkey clusterStore = store == null ? null : findTrackedStore(clusterUri);
+        return store != null && clusterStore != null && store.isSameDatabase(clusterStore)
+                ? clusterStore.getStoreName()
+                : null;
+    }
+
+    private static @Nullable Valkey findTrackedStore(String uri) {
         return Valkey.SYNTAX.matcher(uri).matches() && parse(uri) instanceof Valkey store && !store.rebuildable()
-                ? store.getStoreName()
+                ? store
                 : null;
     }
 
