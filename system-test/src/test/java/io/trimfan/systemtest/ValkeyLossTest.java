@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.launcher.StoreSpec;
 import io.trimfan.node.Role;
+import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.valkey.ExternalValkey;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,6 +82,10 @@ class ValkeyLossTest {
         assertThat(loadLikes(4).toString()).contains("lacks acknowledged writes");
 
         valkey.flushAll();
+        importWithoutFinishing(backup, "sqlite:" + directory.resolve("restored.db"));
+        assertThat(cluster.tryCommand("admin", "store-status").toString()).contains("lacks acknowledged writes");
+
+        valkey.flushAll();
         cluster.runCommand("features", "restore", backup);
         startRoot();
         awaitScore(3);
@@ -117,6 +123,16 @@ class ValkeyLossTest {
         for (Object[] command :
                 List.of(load, delete, new Object[] {"features", "backup", backup, "--allow-unchecked"})) {
             assertThat(cluster.runCommand(command).toString()).contains("Warning: cannot check");
+        }
+    }
+
+    /** Leaves the server like a restore that is killed after its first batch. */
+    private void importWithoutFinishing(Path backup, String temporaryUri) {
+        cluster.runCommand("features", "restore", backup, "--feature-store", temporaryUri);
+        try (FeatureStore source = FeatureStore.open(temporaryUri);
+                StoreScan scan = source.openScan();
+                FeatureStore target = FeatureStore.open(valkey.getUri())) {
+            target.importEntities(scan.readLayouts(), scan.readEntities()).join();
         }
     }
 

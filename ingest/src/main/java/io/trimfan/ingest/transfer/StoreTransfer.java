@@ -19,6 +19,7 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,6 +81,8 @@ public final class StoreTransfer {
     static EntityCounts fillStore(Supplier<StoreScan> source, String targetUri, Credentials credentials) {
         try (FeatureStore target = FeatureStore.open(targetUri, credentials)) {
             checkEmpty(target, targetUri);
+            CommitTracker tracker = target.findCommitTracker();
+            boolean isNewServer = tracker != null && !tracker.hasHistory();
             long startMillis = System.currentTimeMillis();
             LongAccumulator firstExpiryMillis = new LongAccumulator(Math::min, StoredEntity.NEVER);
             EntityCounts counts;
@@ -101,6 +104,10 @@ public final class StoreTransfer {
                                     + " target; stop all writers, and repeat this with a new, empty target",
                             targetUri);
                 }
+            }
+            // Until now, the server lacked rows that the registry may remember at its address.
+            if (tracker != null && isNewServer) {
+                tracker.startNewHistory();
             }
             return counts;
         }

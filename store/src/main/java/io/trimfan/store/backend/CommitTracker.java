@@ -35,6 +35,15 @@ public interface CommitTracker {
      */
     void checkPollSucceeds();
 
+    /** Blocks. Returns whether the server has counted any commit. */
+    boolean hasHistory();
+
+    /**
+     * Blocks. Gives up every earlier commit, for a server whose rows now replace the store that the registry may remember at
+     * its address. Throws if the server is regressed.
+     */
+    void startNewHistory();
+
     /**
      * Starts removing expired rows. Call it only after the recorded position is required: on a server that has lost writes,
      * a sweep would commit in a new epoch, which the intact disk would then seem to have lost.

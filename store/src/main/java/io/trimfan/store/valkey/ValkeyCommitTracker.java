@@ -44,6 +44,21 @@ record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer, Atomi
     }
 
     @Override
+    public boolean hasHistory() {
+        return awaitResult(
+                        awaitResult(node.getControlConnection()).getCommands().exists(ValkeyKeys.HISTORY))
+                > 0;
+    }
+
+    @Override
+    public void startNewHistory() {
+        awaitResult(node.getMonitor().requestPoll()).checkProven();
+        ValkeyConnection connection = awaitResult(node.getControlConnection());
+        awaitResult(CommitHistory.recordCommit(connection, awaitResult(connection.fetchInfo()), 0, /* lostEpoch= */ 1));
+        awaitDurability();
+    }
+
+    @Override
     public void enableSweeps() {
         sweepsEnabled.set(true);
     }

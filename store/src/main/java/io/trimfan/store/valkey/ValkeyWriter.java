@@ -10,9 +10,7 @@ import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.api.async.RedisScriptingAsyncCommands;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.ChangeOutcome;
-import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.store.backend.CommitTracker.Position;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.StoreBackend;
@@ -47,20 +45,9 @@ record ValkeyWriter(
                 server.awaitReply(server.getCommands().hset(ValkeyKeys.LAYOUTS, field, layout.toJson()));
             }
         }
-        acceptLossIfFirstImport(server, info, changes);
         List<ChangeOutcome> outcomes = new OptimisticWrite(server, layouts.createRule(), changes, info).applyChanges();
         confirmCommit(server, info);
         return new StoreBackend.Commit(outcomes, requestSync(server));
-    }
-
-    /** A restore or a copy into an empty server replaces the store that the registry may remember at its address. */
-    private void acceptLossIfFirstImport(WriteConnection server, ServerInfo info, List<RowChange> changes) {
-        if (!node.isRebuildable()
-                && changes.stream().anyMatch(change -> change.change().kind() == EntityChange.Kind.IMPORT)
-                && node.getHistory().getLatestPosition().equals(Position.NONE)
-                && server.awaitReply(server.getCommands().exists(ValkeyKeys.HISTORY)) == 0) {
-            server.awaitReply(CommitHistory.recordCommit(server.connection(), info, 0, /* lostEpoch= */ 1));
-        }
     }
 
     /** See {@link ValkeyBackend#setFenced}. */
