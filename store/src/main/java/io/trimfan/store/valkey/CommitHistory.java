@@ -9,7 +9,6 @@ import io.lettuce.core.ScoredValue;
 import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.ZAddArgs;
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.backend.CommitTracker.Position;
 import io.trimfan.store.backend.StoreFutures;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a server that has lost writes. The server counts its commits among its rows, so the count follows them through
@@ -31,8 +31,9 @@ final class CommitHistory {
     /**
      * @param lostEpoch the latest epoch of which the server lacks a commit, or 0
      * @param floor changes when an operator accepts a restore
+     * @param noteError why the server has no note of the loss, as at {@code maxmemory}
      */
-    record Comparison(long lostEpoch, long floor) {}
+    record Comparison(long lostEpoch, long floor, @Nullable String noteError) {}
 
     /** An epoch is one term of one primary, as its start time in microseconds. */
     @GuardedBy("this")
@@ -110,36 +111,33 @@ final class CommitHistory {
                 .forEach((name, value) -> fields.put(new String(name, US_ASCII), new String(value, US_ASCII)));
         long floor = parseField(fields, "floor");
         long lostEpoch = 0;
+        String noteError = null;
         for (var required : requiredCounts.entrySet()) {
             if (required.getKey() >= floor && required.getValue() > parseField(fields, required.getKey())) {
                 lostEpoch = required.getKey();
-                recordMissingCommits(connection, lostEpoch, required.getValue());
+                noteError = recordMissingCommits(connection, lostEpoch, required.getValue());
             }
         }
         if (lostEpoch != 0) {
-            return new Comparison(lostEpoch, floor);
+            return new Comparison(lostEpoch, floor, noteError);
         }
         // The latest commit may still be on its way to the replicas, and a failover may then discard it.
         long epoch = parseField(fields, "epoch");
         rememberCommits(
                 epoch,
                 parseField(fields, "replicas") == 0 ? parseField(fields, epoch) : parseReplicatedCount(fields, epoch));
-        return new Comparison(0, floor);
+        return new Comparison(0, floor, null);
     }
 
-    private static void recordMissingCommits(ValkeyConnection connection, long epoch, long commitCount) {
+    /** Returns null, or the cause of the failure. */
+    private static @Nullable String recordMissingCommits(ValkeyConnection connection, long epoch, long commitCount) {
         try {
             awaitResult(connection
                     .getCommands()
                     .zadd(ValkeyKeys.MISSING_COMMITS, ZAddArgs.Builder.gt(), (double) commitCount, encodeText(epoch)));
+            return null;
         } catch (TrimfanException e) {
-            throw new TrimfanException(
-                    Code.UNAVAILABLE,
-                    e,
-                    "the feature store's server %s lacks acknowledged writes of epoch %d, and recording that in it failed: %s",
-                    connection.getAddress(),
-                    epoch,
-                    StoreFutures.describeCause(e));
+            return StoreFutures.describeCause(e);
         }
     }
 

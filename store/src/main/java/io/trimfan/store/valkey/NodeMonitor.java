@@ -204,7 +204,7 @@ final class NodeMonitor implements AutoCloseable {
 
     private Proof proveHistory(ValkeyConnection connection, ServerInfo info, long requestNanos) {
         CommitHistory.Comparison comparison = node.isRebuildable()
-                ? new CommitHistory.Comparison(0, 0)
+                ? new CommitHistory.Comparison(0, 0, null)
                 : node.getHistory().compareWithServer(connection);
         if (comparison.lostEpoch() != 0) {
             lineage = null;
@@ -212,6 +212,12 @@ final class NodeMonitor implements AutoCloseable {
                     ("lacks acknowledged writes of epoch %d, so it is neither read nor written; restore its newer"
                                     + " data, or run 'trimfan admin accept-store-restore'")
                             .formatted(comparison.lostEpoch());
+            if (comparison.noteError() != null) {
+                // The poll counts as failed, since other connections will not find the loss.
+                String detail =
+                        describeServer(problem) + ". Recording the loss in it failed: " + comparison.noteError();
+                return new Proof(Status.REGRESSED, detail, null, 0, requestNanos);
+            }
             return new Proof(Status.REGRESSED, describeServer(problem), info, 0, requestNanos);
         }
         if (!node.isRebuildable()

@@ -18,6 +18,7 @@ import io.trimfan.store.FeatureStore;
 import io.trimfan.store.FeatureStoreContract;
 import io.trimfan.store.RecordingListener;
 import io.trimfan.store.StallingProxy;
+import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.ShardState.Status;
 import io.trimfan.store.backend.StoreScan;
 import java.io.IOException;
@@ -399,6 +400,22 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
         reopenStore(primary.getUri());
 
         assertFailure(startFetch(1), Code.UNAVAILABLE, "lacks acknowledged writes");
+    }
+
+    @Test
+    void serverThatRejectsTheNoteOfItsLossIsReportedAsRegressed() throws IOException {
+        writeRow(1);
+        CommitTracker tracker = requireNonNull(store.findCommitTracker());
+        CommitTracker.Position position = tracker.getLatestPosition();
+        primary.runOkCommand("CONFIG SET maxmemory 1");
+
+        tracker.requirePosition(new CommitTracker.Position(position.epoch(), position.commitCount() + 100));
+
+        await().atMost(ValkeyServer.TIMEOUT).untilAsserted(() -> {
+            assertThatThrownBy(tracker::checkPollSucceeds)
+                    .hasMessageContainingAll("lacks acknowledged writes", "maxmemory");
+            assertThat(store.getShardStates().getFirst().status()).isEqualTo(Status.REGRESSED);
+        });
     }
 
     @Test
