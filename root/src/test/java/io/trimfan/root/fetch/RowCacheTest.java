@@ -353,23 +353,6 @@ class RowCacheTest {
     }
 
     @Test
-    @ExpectedToFail("K172: a lookup that needs a row's values drops the cached revision before it fetches them")
-    void revisionOutlastsAFailedFetchOfItsValues() {
-        long[] ids = LongStream.range(0, 2000).toArray();
-        lookUpRows(0, ids);
-        fetches.getLast()
-                .result
-                .complete(Arrays.stream(ids)
-                        .mapToObj(_ -> TestRows.createRow(7, 1024))
-                        .toArray(Row[]::new));
-
-        RowLookup lookup = lookUpRows(0, 0);
-        fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
-
-        assertThat(lookup.collectRows().getRevision(0)).isEqualTo(7);
-    }
-
-    @Test
     @ExpectedToFail("K173: a root knows when a row's first group expires, but not which group that is")
     void expiryOfAnUnreadGroupKeepsTheRowInAnOutage(@TempDir Path directory) {
         List<PackedGroup> groups = Stream.of("a", "unread")

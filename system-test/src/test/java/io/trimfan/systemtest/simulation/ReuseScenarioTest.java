@@ -30,6 +30,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One way at a time in which a root's belief about a leaf's cache is wrong. Every score is checked against the reference. */
 @ExtendWith(QuietLogs.class)
@@ -283,6 +284,24 @@ class ReuseScenarioTest {
                 .hasSizeBetween(1, CANDIDATES_PER_REQUEST - 1)
                 .extracting(Unscored::reason)
                 .containsOnly(UnscoredReason.FETCH_FAILED);
+    }
+
+    /** The first request finds that the leaf is empty, and the later ones expect it. */
+    @Test
+    @ExpectedToFail("K172: a response has one snapshot, so a row whose values one leaf lacks is unscored for all")
+    void rowsWhoseValuesCannotLoadFailOnlyTheVersionWhoseLeafLacksThem() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        restartPartition();
+        cluster.store.areCandidatesStalled = true;
+
+        for (int count = 0; count < 3; count++) {
+            ScoreResult result = scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST));
+
+            // The root's small tables lack the revisions or keys of a few candidates, and the values of most.
+            assertThat(result.results())
+                    .map(partition -> partition.unscored().size() > CANDIDATES_PER_REQUEST / 4)
+                    .containsExactly(false, false, true);
+        }
     }
 
     @Test
