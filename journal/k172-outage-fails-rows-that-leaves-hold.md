@@ -10,4 +10,6 @@ failed load to every partition.
 [K246](k246-failover-in-outage-loses-partition.md), and needed a weaker check in the simulation. It also made a response name a revision for a candidate that is
 `FETCH_FAILED`, which `bin/check-promises` reported 1,446 times. It is undone.
 
-**Test.** `RowCacheTest.revisionOutlastsAFailedFetchOfItsValues`, which is expected to fail.
+No rollout is needed: a later tester showed it with one replica that lacked 5 rows.
+
+**Test.** `ReuseScenarioTest.rowsWhoseValuesCannotLoadFailOnlyTheVersionWhoseLeafLacksThem`, which is expected to fail. It replaced a test of `RowCache` that demanded a revision after a failed fetch, which was that attempt's mistake.

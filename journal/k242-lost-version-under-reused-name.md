@@ -13,4 +13,4 @@ many changes.
 
 **Test.** The tests of `NewEpochTest` whose names say that a version is not used.
 
-**Cost.** K224 is open again. A leaf without the registry still keeps serving its active version, whatever has become of its name.
+**Cost.** K224 is open again. A leaf without the registry still keeps serving its active version, whatever has become of its name, which is [K325](k325-lost-active-version-under-reused-name.md).

@@ -10,4 +10,4 @@
 
 **Cost.** If the suspected leaf answers first after all, its result lists those candidates too.
 
-**Undone.** The attempt to fix [K172](k172-outage-fails-rows-that-leaves-hold.md), which caused this bug, is undone, and this fix and its test with it.
+**Undone.** The attempt to fix [K172](k172-outage-fails-rows-that-leaves-hold.md), which caused this bug, is undone, and this fix and its test with it. That was [a mistake](k326-failover-in-outage-returns.md), and both are back.

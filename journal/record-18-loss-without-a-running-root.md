@@ -13,7 +13,7 @@ Three false alarms had to be excluded:
 | Case | Why there is none |
 | --- | --- |
 | A power loss drops a commit that was visible but not synced, with `aof_directory`. | The reporter syncs the files first. |
-| A restore or copy fills a new server at the old address. | The first import into a server without a history accepts all earlier losses. |
+| A restore or copy fills a new server at the old address. | A [verified](k327-interrupted-restore-accepts-loss.md) import into a server without a history accepts all earlier losses. |
 | The registry is restored, or the cluster moves to another address. | A backup omits the reports, and each belongs to one address. |
 
 **Rejected.** A report before each acknowledgement would close the rest. But every write would wait for ZooKeeper, 150 roots would send it up to 15,000
