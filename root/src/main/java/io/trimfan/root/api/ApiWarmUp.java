@@ -47,7 +47,6 @@ public final class ApiWarmUp {
     private static final Logger logger = LoggerFactory.getLogger(ApiWarmUp.class);
     private static final HostAndPort LOOPBACK_ADDRESS = HostAndPort.fromParts("127.0.0.1", 0);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
-    private static final int CALLS_PER_JSON_CALL = 16;
 
     /** Several HTTP/2 frames, like a large request. */
     private static final int REFUSED_BODY_LENGTH = 40_000;
@@ -108,13 +107,11 @@ public final class ApiWarmUp {
             String authorization = Authorizer.BEARER_PREFIX + credentials.getToken(Role.SCORE);
             Http2Headers grpcHeaders = createGrpcHeaders(method, authority, authorization);
             URI jsonUri = URI.create("http://" + authority + method.jsonPath());
-            // The JSON codec has no vector code, so one query suffices to take it out of the interpreter.
-            byte[] jsonBody = ScoreRequests.toJson(queries.getFirst());
             List<Call> calls = new ArrayList<>();
             for (ScoreQuery query : queries) {
-                if (calls.size() % CALLS_PER_JSON_CALL == 0) {
-                    calls.add(() -> postJson(jsonUri, authorization, jsonBody));
-                }
+                // Each JSON call has a new connection, so the code that accepts the first clients is compiled too.
+                byte[] jsonBody = ScoreRequests.toJson(query);
+                calls.add(() -> postJson(jsonUri, authorization, jsonBody));
                 WarmUpConnection connection = connections.get(calls.size() % CALLER_COUNT);
                 byte[] grpcBody =
                         GrpcCodec.frameMessage(ScoreRequests.toProtobuf(query)).array();

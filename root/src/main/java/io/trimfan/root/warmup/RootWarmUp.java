@@ -60,10 +60,10 @@ public final class RootWarmUp {
 
     private static final int ENGINE_CALLER_COUNT = 2;
 
-    /** Takes the code that runs once per request past C1's threshold of 200 calls. C2 compiles it under real traffic. */
-    private static final int API_CALL_COUNT = 400;
+    /** Takes each protocol's code that runs once per request past C1's threshold of 200 calls. C2 compiles it under real traffic. */
+    private static final int API_CALL_COUNT = 800;
 
-    private static final Duration MAX_CPU_TIME = Duration.ofSeconds(35);
+    private static final Duration MAX_CPU_TIME = Duration.ofSeconds(45);
 
     /** The launcher waits 3 minutes for a node, and the Kubernetes startup probe 5. */
     private static final Duration TIMEOUT = Duration.ofMinutes(1);

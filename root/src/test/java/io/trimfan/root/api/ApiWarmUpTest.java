@@ -1,5 +1,7 @@
 package io.trimfan.root.api;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -49,6 +51,22 @@ class ApiWarmUpTest {
                 .filteredOn(query -> query.userId() == 7)
                 .isNotEmpty()
                 .allSatisfy(query -> assertThat(query.candidateIds()).isEqualTo(candidateIds));
+    }
+
+    @Test
+    void sendsEveryQueryOverBothProtocolsEquallyOften() {
+        List<ScoreQuery> queries = List.of(
+                QUERIES.getFirst(),
+                new ScoreQuery(7, new long[] {8}, InlineFeatures.NONE, TIMEOUT, List.of(), List.of()));
+
+        ApiWarmUp.warmUp(service, queries, CALL_COUNT, WarmUpRunner.start("test", TIMEOUT, TIMEOUT));
+
+        // A gRPC call's own, shorter timeout replaces that of its query.
+        assertThat(service.queries.stream()
+                        .collect(groupingBy(
+                                query -> List.of(query.userId(), query.timeout().equals(TIMEOUT)), counting())))
+                .hasSize(4)
+                .allSatisfy((_, count) -> assertThat(count).isGreaterThanOrEqualTo(CALL_COUNT / 4));
     }
 
     @Test
