@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Limits the hedges of slow requests. Those of a usual size are counted, with savings for the time in which a root is slow. A larger one
- * is slow without any fault, so it needs a share of the recent requests' bytes. Not thread-safe.
+ * is slow without any fault, so it needs a share of the recent requests' bytes, unless its size cannot explain its delay. Not thread-safe.
  */
 final class HedgeBudget {
     private static final double HEDGED_SHARE = 0.04;
@@ -39,11 +39,11 @@ final class HedgeBudget {
         meanBytes += (byteCount - meanBytes) / sampleCount;
     }
 
-    boolean tryAcquireHedge(int byteCount) {
+    boolean tryAcquireHedge(int byteCount, boolean isSlowForItsSize) {
         decaySavings();
         boolean isAffordable = byteCount <= MAX_USUAL_SIZE_FACTOR * meanBytes
                 ? usualSizeBudget.tryAcquireAttempt()
-                : savedBytes >= byteCount;
+                : savedBytes >= byteCount || (isSlowForItsSize && usualSizeBudget.tryAcquireAttempt());
         if (isAffordable) {
             savedBytes = Math.max(0, savedBytes - byteCount);
         }

@@ -148,7 +148,10 @@ final class HedgedCall<Q, R> {
             attempt.connection.getRoot().getConnections().forEach(other -> other.ejectIfSilentSince(silenceStartNanos));
         }
         if (policy.isUnusuallySlow(ageNanos, deadlineNanos, targetNames)) {
-            tryAnotherAttempt(wasEjected && attempt.connection.isProbeOverdue() ? Reason.STALLED : Reason.SLOW);
+            Reason slowReason = policy.isSlowForSize(ageNanos, deadlineNanos, targetNames, requestBytes)
+                    ? Reason.SLOW_FOR_SIZE
+                    : Reason.SLOW;
+            tryAnotherAttempt(wasEjected && attempt.connection.isProbeOverdue() ? Reason.STALLED : slowReason);
         }
         if (attempt == attempts.getLast() && hasTimeForAttempt()) {
             setTimer(deadlineNanos / CHECK_INTERVAL_DIVISOR, () -> checkAttempt(attempt, isEjected));
@@ -228,7 +231,7 @@ final class HedgedCall<Q, R> {
         long now = System.nanoTime();
         Root root = winner.connection.getRoot();
         root.recordLatency(now - winner.startNanos, deadlineNanos);
-        policy.recordLatency(now - winner.startNanos, deadlineNanos, targetNames);
+        policy.recordLatency(now - winner.startNanos, deadlineNanos, targetNames, requestBytes);
         degradedResponses.keySet().forEach(Root::addStrike);
         root.clearStrikes();
         for (Attempt loser : listOpenAttempts()) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetryPolicyTest {
     private static final long MILLISECOND = 1_000_000;
@@ -42,7 +43,7 @@ class RetryPolicyTest {
     void onlyUnusualLatencyIsHedged(int minMillis, int maxMillis, int elapsedMillis, boolean expected) {
         new SplittableRandom(1)
                 .longs(200, minMillis * MILLISECOND, maxMillis * MILLISECOND)
-                .forEach(latencyNanos -> policy.recordLatency(latencyNanos, 120 * MILLISECOND, Set.of()));
+                .forEach(latencyNanos -> policy.recordLatency(latencyNanos, 120 * MILLISECOND, Set.of(), SMALL_BYTES));
         assertThat(policy.isUnusuallySlow(elapsedMillis * MILLISECOND, 120 * MILLISECOND, Set.of()))
                 .isEqualTo(expected);
     }
@@ -53,8 +54,9 @@ class RetryPolicyTest {
     void callsWithAnotherDeadlineDoNotChangeWhatIsSlow(int otherDeadlineMillis, int otherLatencyMillis) {
         long deadlineNanos = 1000 * MILLISECOND;
         for (int count = 0; count < 100; count++) {
-            policy.recordLatency(330 * MILLISECOND, deadlineNanos, Set.of());
-            policy.recordLatency(otherLatencyMillis * MILLISECOND, otherDeadlineMillis * MILLISECOND, Set.of());
+            policy.recordLatency(330 * MILLISECOND, deadlineNanos, Set.of(), SMALL_BYTES);
+            policy.recordLatency(
+                    otherLatencyMillis * MILLISECOND, otherDeadlineMillis * MILLISECOND, Set.of(), SMALL_BYTES);
         }
 
         assertThat(policy.isUnusuallySlow(320 * MILLISECOND, deadlineNanos, Set.of()))
@@ -114,7 +116,7 @@ class RetryPolicyTest {
                     hedgeCount++;
                 }
             }
-            policy.recordLatency(latencyNanos, deadlineNanos, models);
+            policy.recordLatency(latencyNanos, deadlineNanos, models, SMALL_BYTES);
         }
 
         assertThat(hedgeCount).isLessThanOrEqualTo(slowCallCount / 10);
@@ -128,6 +130,37 @@ class RetryPolicyTest {
                         .filter(_ -> policy.tryAcquireAttempt(RetryPolicy.Reason.SLOW, 20 * SMALL_BYTES))
                         .count())
                 .isEqualTo(4);
+    }
+
+    /** 50 small calls take 5 ms, and are followed by 2 large ones per second. */
+    @ParameterizedTest
+    @CsvSource({"0, 5, false", "50, 5, true", "50, 100, false"})
+    void largeRequestIsHedgedIfItsSizeDoesNotExplainItsDelay(int largeCallCount, int latencyMillis, boolean expected) {
+        long deadlineNanos = 400 * MILLISECOND;
+        int largeBytes = 50 * SMALL_BYTES;
+        for (int index = -50; index < largeCallCount; index++) {
+            nowNanos += 500 * MILLISECOND;
+            int byteCount = index < 0 ? SMALL_BYTES : largeBytes;
+            policy.recordRequest(byteCount);
+            policy.recordLatency((index < 0 ? 5 : latencyMillis) * MILLISECOND, deadlineNanos, Set.of(), byteCount);
+        }
+
+        RetryPolicy.Reason reason = policy.isSlowForSize(150 * MILLISECOND, deadlineNanos, Set.of(), largeBytes)
+                ? RetryPolicy.Reason.SLOW_FOR_SIZE
+                : RetryPolicy.Reason.SLOW;
+        assertThat(policy.tryAcquireAttempt(reason, largeBytes)).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail("K343: a burst that is most of a new client's calls has its usual size, and spends its savings")
+    void hedgesAddAtMostTenPercentToTheFirstBurstOfANewClient() {
+        IntStream.range(0, 106).forEach(index -> policy.recordRequest(index < 6 ? SMALL_BYTES : 20 * SMALL_BYTES));
+
+        assertThat(IntStream.range(0, 100)
+                        .filter(_ -> policy.isUnusuallySlow(340 * MILLISECOND, 1000 * MILLISECOND, Set.of("slow"))
+                                && policy.tryAcquireAttempt(RetryPolicy.Reason.SLOW, 20 * SMALL_BYTES))
+                        .count())
+                .isLessThanOrEqualTo(10);
     }
 
     private long acquireAll(RetryPolicy.Reason reason) {
