@@ -1,11 +1,11 @@
 package io.trimfan.registry;
 
 import static io.trimfan.registry.TestRegistry.createRequest;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.base.Stopwatch;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.node.Credentials;
@@ -15,18 +15,19 @@ import io.trimfan.registry.storage.RegistryPaths;
 import io.trimfan.registry.storage.Znodes;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RegistrySessionTest {
     @RegisterExtension
@@ -109,26 +110,26 @@ class RegistrySessionTest {
         }
     }
 
-    @Test
-    void commandFailsAfterTwoAttemptsIfEveryMemberIsUnresponsive() throws IOException {
+    /** The other members refuse connections. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void commandFailsAfterOneAttemptIfNoMemberResponds(int unresponsiveCount) throws IOException {
         try (ServerSocket member = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-                RegistryClient client = RegistryClient.connect(
-                        String.join(",", Collections.nCopies(3, "127.0.0.1:" + member.getLocalPort())),
-                        Credentials.NONE)) {
-            List<Duration> durations = new ArrayList<>();
-            assertThatThrownBy(() -> client.getSession().runOperation(znodes -> {
-                        Stopwatch stopwatch = Stopwatch.createStarted();
-                        try {
+                Socket unusedPort = new Socket()) {
+            unusedPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            String connectString = IntStream.range(0, 3)
+                    .mapToObj(index -> "127.0.0.1:"
+                            + (index < unresponsiveCount ? member.getLocalPort() : unusedPort.getLocalPort()))
+                    .collect(joining(","));
+            AtomicInteger attemptCount = new AtomicInteger();
+            try (RegistryClient client = RegistryClient.connect(connectString, Credentials.NONE)) {
+                assertThatThrownBy(() -> client.getSession().runOperation(znodes -> {
+                            attemptCount.incrementAndGet();
                             return znodes.listChildren(RegistryPaths.BASE);
-                        } finally {
-                            durations.add(stopwatch.elapsed());
-                        }
-                    }))
-                    .hasMessageContaining("is unavailable");
-            // A connection attempt takes 3.3 s. A retry fails at once if the previous connection is still closing.
-            assertThat(durations)
-                    .filteredOn(duration -> duration.toSeconds() >= 2)
-                    .hasSizeLessThanOrEqualTo(2);
+                        }))
+                        .hasMessageContaining("is unavailable");
+            }
+            assertThat(attemptCount).hasValue(1);
         }
     }
 

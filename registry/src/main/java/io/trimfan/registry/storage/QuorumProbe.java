@@ -39,6 +39,10 @@ final class QuorumProbe {
                         .toList();
     }
 
+    boolean isDone() {
+        return statuses.stream().allMatch(CompletableFuture::isDone);
+    }
+
     /** Whether most members are unresponsive or down, not all of those are down, and the others do not serve. Blocks until the probe has ended. */
     boolean isQuorumUnresponsive() {
         List<Status> results = statuses.stream().map(CompletableFuture::join).toList();

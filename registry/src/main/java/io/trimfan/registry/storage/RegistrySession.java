@@ -32,7 +32,7 @@ public final class RegistrySession implements AutoCloseable {
     public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(10);
 
     /** Covers a leader election, and one connection attempt to an unresponsive member. */
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(6);
+    static final Duration RETRY_TIMEOUT = Duration.ofSeconds(6);
 
     static final Duration DISCONNECTED_CLOSE_TIMEOUT = Duration.ofMillis(100);
     static final int MAX_RETRY_DELAY_MILLIS = 40;
@@ -91,7 +91,6 @@ public final class RegistrySession implements AutoCloseable {
     @CanIgnoreReturnValue
     public <T> T runOperation(Function<Znodes, T> operation) {
         Stopwatch retryTime = Stopwatch.createUnstarted();
-        QuorumProbe probe = null;
         while (true) {
             try {
                 return operation.apply(new Znodes(getZooKeeper(), accessPolicy, null));
@@ -102,11 +101,8 @@ public final class RegistrySession implements AutoCloseable {
                 if (!isRetriable(e) || retryTime.elapsed().compareTo(RETRY_TIMEOUT) > 0) {
                     throw translateError(e);
                 }
-                if (probe == null) {
-                    probe = tryStartProbe();
-                } else if (sessionAge.elapsed().compareTo(RETRY_TIMEOUT) > 0
-                        && probe.isQuorumUnresponsive()
-                        && !isConnected()) {
+                QuorumProbe probe = tryStartProbe();
+                if (probe != null && !waitForConnection(probe) && probe.isQuorumUnresponsive()) {
                     throw translateError(e);
                 }
             }
@@ -156,6 +152,20 @@ public final class RegistrySession implements AutoCloseable {
     /** Only a session that has never connected probes, and only once, so running nodes add no load in an outage. */
     private @Nullable QuorumProbe tryStartProbe() {
         return !isConnected() && mayProbe.getAndSet(false) ? new QuorumProbe(connectString, clientConfig) : null;
+    }
+
+    /**
+     * Returns false once {@code probe} has ended and the session is {@link #RETRY_TIMEOUT} old. An operation would not end before
+     * the connection attempt that it has met.
+     */
+    private boolean waitForConnection(QuorumProbe probe) {
+        while (!isConnected()) {
+            if (probe.isDone() && sessionAge.elapsed().compareTo(RETRY_TIMEOUT) > 0) {
+                return false;
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(MAX_RETRY_DELAY_MILLIS));
+        }
+        return true;
     }
 
     private ZooKeeper getZooKeeper() {

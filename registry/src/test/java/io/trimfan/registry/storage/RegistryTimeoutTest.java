@@ -12,7 +12,7 @@ import org.apache.jute.BinaryInputArchive;
 import org.apache.zookeeper.proto.ConnectRequest;
 import org.junit.jupiter.api.Test;
 
-/** Bounds the time of a command whose registry is unresponsive. {@code RegistrySessionTest} shows that it makes two attempts. */
+/** Bounds the time of a command whose registry is unresponsive. {@code RegistrySessionTest} shows that it makes one attempt. */
 class RegistryTimeoutTest {
     private static final int MEMBER_COUNT = 3;
 
@@ -20,14 +20,13 @@ class RegistryTimeoutTest {
     private static final int MAX_RECONNECT_DELAY_MILLIS = 1000;
 
     @Test
-    void timeoutsOfTwoAttemptsAndTheCloseTotalUnderEightSeconds() throws IOException {
+    void timeoutsOfTheAttemptTheProbeAndTheCloseTotalUnderEightSeconds() throws IOException {
         // ZooKeeper's client divides the requested session timeout among the members.
         long attemptMillis = readRequestedSessionTimeoutMillis() / MEMBER_COUNT;
-        long retryMillis = RegistrySession.MAX_RETRY_DELAY_MILLIS + MAX_RECONNECT_DELAY_MILLIS + attemptMillis;
+        long probeEndMillis = MAX_RECONNECT_DELAY_MILLIS + attemptMillis + QuorumProbe.TIMEOUT_MILLIS;
 
-        // The probe runs during the retry.
-        assertThat(attemptMillis
-                        + Math.max(retryMillis, QuorumProbe.TIMEOUT_MILLIS)
+        assertThat(Math.max(probeEndMillis, RegistrySession.RETRY_TIMEOUT.toMillis())
+                        + RegistrySession.MAX_RETRY_DELAY_MILLIS
                         + RegistrySession.DISCONNECTED_CLOSE_TIMEOUT.toMillis())
                 .isLessThan(8000);
     }
