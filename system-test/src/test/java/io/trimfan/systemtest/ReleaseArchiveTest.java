@@ -55,10 +55,14 @@ class ReleaseArchiveTest {
             assertThat(runScript("TRIMFAN_PORT=many bin/trimfan " + role).stderr())
                     .contains("'many' is not an int");
         }
-        for (String settings : List.of("cache_megabytes: 2_048", "cache_megabytes: '2048'", "cache_megabytes:\n  2048", "cache_megabytes: 0x800", "{\"id\": \"root-#1 #2\", \"cache_megabytes\": 2048}")) {
+        for (String settings : List.of(
+                "cache_megabytes: 2_048",
+                "cache_megabytes: '2048'",
+                "cache_megabytes:\n  2048",
+                "cache_megabytes: 0x800",
+                "{\"id\": \"root-#1 #2\", \"cache_megabytes\": 2048}")) {
             Files.writeString(
-                    directory.resolve("root.yaml"),
-                    "\uFEFF# On small hosts, cache_megabytes: 64\n" + settings);
+                    directory.resolve("root.yaml"), "\uFEFF# On small hosts, cache_megabytes: 64\n" + settings);
             assertThat(runScript(
                                     "TRIMFAN_ROOT_JAVA_OPTIONS=-XX:+PrintCommandLineFlags bin/trimfan root --config root.yaml")
                             .stdout())
