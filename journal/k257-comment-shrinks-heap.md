@@ -9,4 +9,7 @@ mark, or a value on the next line gave too small a heap, and the root did not st
 
 **Test.** `ReleaseArchiveTest.demoRunsFromTheArchiveAndPrintsWorkingCommands`.
 
-**Cost.** None. A hexadecimal value or one with an anchor is still misread, and the root then names both sizes in its error.
+**Cost.** None. A value with an anchor is still misread, and the root then names both sizes in its error.
+
+**A second fix.** A retester (a model) found that the first took `-#` in a JSON string for a comment, and misread `0x800`. A comment now needs a space before it, outside
+double quotes, and hexadecimal values are read. The same test has both cases. A string that has a space and a hash sign, in single quotes or after an escaped quote, still hides the rest of its line.

@@ -22,4 +22,21 @@ Rehearsing on the real leaves would put synthetic requests into the metrics and 
 **What remains.** The first requests are still slow, since the cache is empty and the leaves and the store of a new cluster are cold too: one took 117 ms. The main job's warm-up was not measured again.
 
 **Later runs** on 4 cores of a busy host lost 0, 9, 0 and 5 of about 3,630, so two of four reported the bug. All but one of those losses were in the new cluster. In the run that recorded their times, they were the
-requests of its first 50 ms, which waited up to 88 ms for a worker, 54 ms for the store and 57 ms for a leaf. That is not fixed. A run on 2 cores lost 89.
+requests of its first 50 ms, which waited up to 88 ms for a worker, 54 ms for the store and 57 ms for a leaf. A run on 2 cores lost 89.
+
+## A new cluster
+
+On 4 otherwise idle cores, every new cluster lost 5 to 11 requests. CPU time per thread showed the root's API thread as the busiest besides C2, and requests waited up to 88 ms before it had read them.
+Only every 16th call of the warm-up was JSON, always with one query, so that code and the set-up of connections were still interpreted. A lone first request took 44 ms, and the next ones 12 to 22 ms.
+
+| Warm-up through the API | Lost in the first 2 s, per run | API thread's CPU ms at the start | Warm-up's CPU s |
+| --- | --- | --- | --- |
+| 400 calls, a 16th of them JSON | 11, 8, 5, 6 | 134 to 180 | 23 to 29 |
+| **Chosen:** 800 calls, half of them JSON, with every query | 0, 0, 1, 0 | 102 to 130 | 27 to 32 |
+| 2,500 such calls, and four times the share of store reads | 0, 0, 0 | 71 to 93 | 43 to 48 |
+
+The tester's script then held in four of four runs, with 0, 0, 3 and 0 of about 3,610 lost. The longest warm-up leaves more margin, but would nearly double every root's start.
+
+**Test.** `ApiWarmUpTest.sendsEveryQueryOverBothProtocolsEquallyOften`, which failed before.
+
+**Cost.** About 4 CPU seconds per start. The warm-up's limit rose from 35 to 45 CPU seconds. The first requests still take up to 100 ms, so a host with fewer free cores can still lose some. gRPC clients were not measured.

@@ -6,13 +6,13 @@
 failure and are checked between attempts. Closing the client then waited for one more attempt.
 
 **Fix.** Closing no longer waits for an attempt, which gave 10.5 to 11.0 s. After its first failure, a session that has never connected also sends `srvr` to all members at once.
-If most are silent for 3 s and the others do not serve, the operation fails with its next attempt instead of starting a third.
+If most are silent for 3 s and the others do not serve, the operation fails [without another attempt](k247-late-failure-with-paused-and-dead-members.md).
 
 A plain deadline of 7 s was rejected. A command that starts as the leader is paused can need over 10 s to reach the new quorum, so one paused member would fail rollbacks.
 The probe tells the two cases apart, and takes any answer that it does not understand for a member that serves.
 
-**Tests.** `RegistrySessionTest.closeDoesNotWaitForUnresponsiveMember` and `commandFailsAfterTwoAttemptsIfEveryMemberIsUnresponsive`. The second replaced a limit of 8 s, which a busy
-machine would exceed, with the count of attempts. `RegistryTimeoutTest` restores the limit without a clock: it adds up the timeouts of those attempts, from the
-session timeout that the client really requests, with the delays between them and the close. The sum is 7.8 s.
+**Tests.** `RegistrySessionTest.closeDoesNotWaitForUnresponsiveMember` and `commandFailsAfterOneAttemptIfNoMemberResponds`. The second replaced a limit of 8 s, which a busy
+machine would exceed, with the count of attempts. `RegistryTimeoutTest` restores the limit without a clock: it adds up the timeout of the attempt, from the
+session timeout that the client really requests, and those of the probe and the close. The sum is 7.5 s.
 
 **Cost.** One more connection per member, once per process that starts during a fault. A command that was connected before the members paused still takes the longer way.
