@@ -7,6 +7,6 @@ values for a replica that is idle or has just started, so a failover to it must 
 
 **Fix.** K246's fix is back, unchanged.
 
-**Test.** `ReuseScenarioTest.failoverInAnOutageScoresTheRowsWhoseValuesTheRootHas`, restored. In the tester's script, 7 of 7 pauses now give 80 scores.
+**Test.** `ReuseScenarioTest.failoverInAnOutageGoesToAReplicaThatLacksRows`, in which 2 of 6 pauses lose the partition without the fix. K246's test is restored too, but now passes either way. In the tester's script, 7 of 7 pauses now give 80 scores.
 
 **Cost.** The candidates that the failover leaves out are `FETCH_FAILED` in every partition, which is [K172](k172-outage-fails-rows-that-leaves-hold.md).

@@ -319,6 +319,25 @@ class ReuseScenarioTest {
         }
     }
 
+    /** Only a request that selects the paused leaf fetches no values for the restarted one, so this takes several pauses. */
+    @Test
+    void failoverInAnOutageGoesToAReplicaThatLacksRows() {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        for (int count = 0; count < 6; count++) {
+            cluster.store.available = true;
+            runCompleteTraffic(2000);
+            fixture.restartLeaf("p2-1");
+            cluster.events.advanceMillis(1000);
+            cluster.store.available = false;
+            cluster.getLeafProcess("p2-0").pauseMillis(300);
+
+            assertThat(scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST))
+                            .missingPartitions())
+                    .isEmpty();
+            cluster.events.advanceMillis(1000);
+        }
+    }
+
     /** The first fetch waits for the stalled shard, which leaves no time to start again once a leaf lacks one of its rows. */
     @ParameterizedTest
     @ValueSource(ints = {64, 96, 128})
