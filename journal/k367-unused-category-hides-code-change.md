@@ -7,13 +7,16 @@ Another column had integers in training, was never read, and was a `string` in t
 **Cause.** A numeric column that lacks the last code was taken for a count, and the unread column for the owner of the list, although it
 lacked the last code too.
 
-**Fix.** The numeric column loses the list only if another column has the last code, or is constant and so shows no range.
+**Fix.** The numeric column loses the list only if another column has a higher code, or is constant and so shows no range.
 
-**Still open** if the unread column has exactly as many codes as the list, or is constant. The file and the catalog are then those of an
+**What failed.** The first fix required the other column to have the list's last code. LightGBM omits a rare category from a column's range, so
+an independent tester (a model) got an ordinary retrained model refused (`listWithARareLastCategoryIsNotComparedForCount`).
+
+**Still open** if the unread column has a higher code than the ordered one that still fits the list, or is constant. The file and the catalog are then those of an
 ordinary model with a count and an unread string column, so no check can tell them apart. Refusing both would bring back
 [K141](k141-unread-category-list.md) for models whose catalog is right, to protect those whose catalog contradicts their training data.
 
 **Test.** `CategoryConflictTest.unreadStringFeatureHidesNoConflictOfAListWithAnUnusedCategory`.
 `unreadStringFeatureWithAsManyCodesHidesNoConflict` is expected to fail.
 
-**Cost.** A count beside an unread string column whose last category is rare can need `--category-columns`.
+**Cost.** A count beside an unread string column whose range is no larger can need `--category-columns`.

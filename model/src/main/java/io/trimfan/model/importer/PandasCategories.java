@@ -166,12 +166,14 @@ final class PandasCategories {
         BitSet[] possibleColumns = assignments.findPossibleColumns(isPlausible);
         for (int i = 0; i < lists.size() && !typedColumns[i].isEmpty(); i++) {
             int lastCode = lists.get(i).size() - 1;
-            // A numeric column that lacks the last code is most likely a count, but only if another column fits better.
-            boolean hasBetterColumn = typedColumns[i].stream()
+            // A numeric column is most likely a count if another column shows more of the list's codes.
+            long bestMaxCode = typedColumns[i].stream()
                     .mapToObj(columns::get)
-                    .anyMatch(column -> column.kind() == Kind.CONSTANT || column.maxCode() == lastCode);
+                    .mapToLong(column -> column.kind() == Kind.CONSTANT ? lastCode : (long) column.maxCode())
+                    .max()
+                    .orElseThrow();
             for (LightGbmColumn column : columns) {
-                if (hasBetterColumn && column.kind() != Kind.CATEGORICAL && column.maxCode() != lastCode) {
+                if (column.kind() != Kind.CATEGORICAL && column.maxCode() < bestMaxCode) {
                     possibleColumns[i].set(column.index(), typedColumns[i].get(column.index()));
                 }
             }
