@@ -10,6 +10,9 @@ differs, and a year counted as the month above a day.
 **Fix.** An offset is also found directly after any timestamp. A plain number above a name with AM or PM shows no order, nor do hours or
 distant days directly below a year.
 
+**What failed.** The first fix took the sequence number in `20270109_113000-0030` for an offset, and `day=020` for a day of the month, so an
+independent tester (a model) got ordered files refused. An offset now has an hour from 1 to 12, and three digits are a day of the year.
+
 **Test.** `DirectoryLoadTest.numbersThatShowNoAgeOrderNoFiles`.
 
 **Cost.** Those names need `--last-file-wins` if their files disagree on an ID. The rule remains a heuristic: see

@@ -56,6 +56,8 @@ class DirectoryLoadTest {
         "posts-2027-01-08 01.30.00 PM, posts-2027-01-08 02.30.00 PM",
         "day=1/b, day=100/a",
         "year=2027/day=1/b, year=2027/day=100/a",
+        "year=2027/day=001/b, year=2027/day=020/a",
+        "20270109_103000-0029, 20270109_113000-0030",
         "year=2027/month=1/b, year=2027/month=12/a",
         "posts_20261101_011500-0500, posts_20261101_013000-0500",
         "month=2027-01/day=1/b, month=2027-01/day=31/a",

@@ -26,7 +26,7 @@ final class NameAge {
             Pattern.compile("\\+\\d\\d(:?\\d\\d)?|(?<=(:\\d\\d|T\\d{4,6})(\\.\\d{1,9})?)-\\d\\d(:?\\d\\d)?"
                     + "|(?<=\\d |T\\d\\d-\\d\\d(-\\d\\d)?)-\\d\\d:?\\d\\d(?!\\d)");
     /** After a timestamp, whatever separators that has. */
-    private static final Pattern NEGATIVE_UTC_OFFSET = Pattern.compile("_?-\\d\\d\\D?(00|30|45)(?!\\d)");
+    private static final Pattern NEGATIVE_UTC_OFFSET = Pattern.compile("_?-(0[1-9]|1[0-2])\\D?(00|30|45)(?!\\d)");
 
     private static final Pattern TWELVE_HOUR_CLOCK = Pattern.compile("(?i)\\d[\\h_.-]?[ap]\\.?m(?![a-z])");
     private static final Pattern MONTH_NAME =
@@ -147,8 +147,9 @@ final class NameAge {
         boolean areDistantDays = List.of("date", "dt", "ds", "day").contains(findUnit(name))
                 && otherNumber <= 31
                 && otherNumber - number >= 14;
-        // Days and hours wrap around within a year.
+        // Days and hours wrap around within a year, unless three digits show a day of the year.
         boolean lacksMonth = TIME_UNITS.indexOf(findUnit(name)) > TIME_UNITS.indexOf("week")
+                && listNumbers(name).getLast().length() < 3
                 && !parentNames.isEmpty()
                 && findUnit(parentNames.getLast()).equals("year");
         return (areDistantDays || CYCLIC_UNITS.contains(findUnit(name)))
