@@ -38,11 +38,6 @@ final class GatedQuorumPeer extends QuorumPeer {
     /** ZooKeeper's election ignores the vote of a peer with this zxid, but lets it find an established leader. */
     private static final long NON_VOTING_ZXID = -1;
 
-    /** A zxid has 31 bits for its epoch, so seconds since this time last until 2086, and leave room for elections. */
-    private static final Instant EPOCH_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
-
-    private static final long MAX_SKIPPED_EPOCH = 2_100_000_000;
-
     private final RegistryOptions options;
     private final StatusExchange statusExchange;
     private final QuorumOverride override;
@@ -52,7 +47,6 @@ final class GatedQuorumPeer extends QuorumPeer {
     private volatile boolean isVerified;
     private volatile boolean mayVote;
     private volatile long backoffMillis;
-    private boolean isQuorumEmpty;
     private List<Integer> loggedUnreachableIds = List.of();
 
     GatedQuorumPeer(RegistryOptions options, StatusExchange statusExchange, QuorumOverride override)
@@ -184,7 +178,6 @@ final class GatedQuorumPeer extends QuorumPeer {
         }
         Decision decision =
                 VotingGate.makeDecision(self, reachable, options.members().size());
-        isQuorumEmpty = VotingGate.isQuorumEmpty(reachable, options.members().size());
         if (decision == Decision.WAIT && !unreachableIds.isEmpty() && !unreachableIds.equals(loggedUnreachableIds)) {
             loggedUnreachableIds = unreachableIds;
             LOGGER.info(
@@ -217,12 +210,12 @@ final class GatedQuorumPeer extends QuorumPeer {
                 throw new UncheckedIOException(e);
             }
         }
-        if (decision == Decision.VOTE_BY_OVERRIDE || (isQuorumEmpty && decision != Decision.FOLLOW)) {
-            // An unreachable member or a lost disk may have an epoch that no voter saw. If it returned, it would
-            // replace the later changes or share zxids with them, so the next leader's epoch skips ahead to the time.
-            long seconds = EPOCH_ORIGIN.until(Instant.now()).toSeconds();
+        if (decision == Decision.VOTE_BY_OVERRIDE) {
+            // An unreachable member may have led an epoch that no voter saw. Reusing its zxids would corrupt that
+            // member if it returned, so the next leader's epoch skips ahead to the time in minutes.
             try {
-                setAcceptedEpoch(Math.max(getAcceptedEpoch(), Math.min(seconds, MAX_SKIPPED_EPOCH)));
+                setAcceptedEpoch(Math.max(
+                        getAcceptedEpoch(), Instant.EPOCH.until(Instant.now()).toMinutes()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -24,11 +24,6 @@ final class VotingGate {
 
     private VotingGate() {}
 
-    /** Whether a quorum has no log, so that its ZooKeeper epochs may be below those of a lost disk that returns. */
-    static boolean isQuorumEmpty(List<MemberStatus> reachable, int memberCount) {
-        return reachable.stream().filter(member -> member.leaderEpoch() == 0).count() > memberCount / 2;
-    }
-
     /** Returns the decision for {@code self}, which is one of {@code reachable}. */
     static Decision makeDecision(MemberStatus self, List<MemberStatus> reachable, int memberCount) {
         if (reachable.stream().anyMatch(MemberStatus::serving)) {

@@ -33,8 +33,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three real registry members, with no roots or leaves. A new partition stands for an acknowledged change. */
 class RegistryFaultTest {
@@ -135,42 +133,6 @@ class RegistryFaultTest {
         assertNoQuorum(members.subList(1, 3));
         startAllMembers();
         assertThat(readTopology().partitions()).contains("after-stale");
-    }
-
-    /** The survivor, if there is one, has missed an election. */
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void lostDiskThatReturnsDoesNotReplaceLaterChanges(int lostDiskCount, @TempDir Path directory) throws IOException {
-        Path laggingCopy = directory.resolve("lagging");
-        Path lostCopy = directory.resolve("lost");
-        MEMBERS.forEach(processes::killNode);
-        copyDirectory(processes.getDataDirectory(MEMBERS.getLast()), laggingCopy);
-        for (int count = 0; count < 3; count++) {
-            startAllMembers();
-            MEMBERS.forEach(processes::killNode);
-        }
-        copyDirectory(processes.getDataDirectory(MEMBERS.getFirst()), lostCopy);
-        for (String member : MEMBERS) {
-            deleteData(member);
-        }
-        if (lostDiskCount == 2) {
-            copyDirectory(laggingCopy, processes.getDataDirectory(MEMBERS.getLast()));
-        }
-        startAllMembers();
-        String partition = "after-loss-" + lostDiskCount;
-        cluster.runCommand("partition", "add", partition);
-
-        MEMBERS.forEach(processes::killNode);
-        deleteData(MEMBERS.getFirst());
-        copyDirectory(lostCopy, processes.getDataDirectory(MEMBERS.getFirst()));
-        startAllMembers();
-
-        for (String member : MEMBERS) {
-            try (RegistryClient client =
-                    RegistryClient.connect(processes.getNode(member).address().toString(), Credentials.NONE)) {
-                assertThat(new TopologyAdmin(client).getTopology().partitions()).contains(partition);
-            }
-        }
     }
 
     @Test
