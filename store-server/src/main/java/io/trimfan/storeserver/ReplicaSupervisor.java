@@ -239,7 +239,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         String detail = Objects.requireNonNullElse(
                 failure,
                 identity != null
-                        ? "loading the replica"
+                        ? PeerState.LOADING_DETAIL
                         : "the disk is empty: waiting for all members to create the store, or for two nodes of this shard to join it");
         return new NodeStatus(
                 identity == null ? null : identity.storeId(),

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +126,33 @@ final class DiskFaultTest {
 
         writeRows(store.getReplica(2), ROW_COUNT, 3);
         assertThat(readRevisions(store.getReplica(3), ROW_COUNT)).containsExactly(3L);
+    }
+
+    @Test
+    void anOverrideWaitsForAVoterThatIsLoading() throws IOException {
+        startOldDiskBesideLaggingNode();
+        String injectionPoint = "RaftServerImpl.startComplete";
+        CompletableFuture<Void> loadGate = new CompletableFuture<>();
+        CodeInjectionForTesting.put(injectionPoint, (localId, _, _) -> {
+            if (localId.toString().equals("1")) {
+                loadGate.join();
+            }
+            return true;
+        });
+        try {
+            store.startNodes(1);
+            store.createAdmin().overrideVoteGuard(2);
+            store.createAdmin().overrideVoteGuard(3);
+
+            await().during(Duration.ofSeconds(4))
+                    .atMost(TestStore.TIMEOUT)
+                    .until(() -> store.getStatus(3).detail().equals("the vote guard is waiting for nodes [1]"));
+        } finally {
+            CodeInjectionForTesting.remove(injectionPoint);
+            loadGate.complete(null);
+        }
+
+        assertThat(readRevisions(store.getReplica(3), ROW_COUNT)).containsExactly(2L);
     }
 
     @Test

@@ -170,6 +170,14 @@ public final class PeerMonitor {
                 .map(Response::state);
     }
 
+    /** Whether the node has responded within {@link #MAX_HEALTHY_AGE} with a log, or is loading one. */
+    boolean expectsLogFrom(int nodeId) {
+        Response response = responsesByNodeId.get(nodeId);
+        return response != null
+                && System.nanoTime() - response.arrivalNanos < MAX_HEALTHY_AGE.toNanos()
+                && response.state.hasOrLoadsLog();
+    }
+
     /** Returns the states of this shard's other voters if all of them have just responded, and otherwise none. */
     List<PeerState> listOtherVoterStates() {
         List<PeerState> states = listRecentStates()

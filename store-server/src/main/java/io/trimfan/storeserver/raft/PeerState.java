@@ -24,4 +24,14 @@ public record PeerState(
         boolean lowOnSpace,
         @Nullable Long clockMillis,
         @Nullable Integer ruleVersion,
-        @Nullable Long leaderSilenceMs) {}
+        @Nullable Long leaderSilenceMs) {
+    /** The detail in the status of a node that is opening its replica. Earlier releases report the same text. */
+    public static final String LOADING_DETAIL = "loading the replica";
+
+    /** Whether the node has reported its log, or is about to. */
+    boolean hasOrLoadsLog() {
+        return log != null
+                || status.role() != NodeStatus.RaftRole.STARTING
+                || status.detail().equals(LOADING_DETAIL);
+    }
+}

@@ -177,7 +177,8 @@ public final class RaftReplica implements AutoCloseable {
     /** Takes the responses so far to a poll that started after this replica was opened.  */
     public void onRoundProgress(PollRound round, Map<Integer, NodeStatus> statuses) {
         Long since = overrideNanos;
-        guard.recordRound(round, since != null && round.startNanos() - since > OVERRIDE_DELAY.toNanos());
+        boolean isOverridden = since != null && round.startNanos() - since > OVERRIDE_DELAY.toNanos();
+        guard.recordRound(round, nodeId -> isOverridden && !monitor.expectsLogFrom(nodeId));
         PollRound.Leader leader = round.findConfirmedLeader();
         NodeStatus ownStatus = statuses.get(self.id());
         // This node's state was read first, so the leader has every entry that it had applied, unless the voters lost

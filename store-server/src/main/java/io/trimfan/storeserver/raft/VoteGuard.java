@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Keeps a node whose disk may have lost data from breaking the promises that it made before it started. Thread-safe.
@@ -45,9 +46,9 @@ final class VoteGuard {
     /**
      * Records states that were read after this node started, its own included.
      *
-     * @param ignoreMissing whether to open without the voters that have not responded, which may lose writes
+     * @param isIgnorable whether to open without the state of a voter, which may lose writes
      */
-    synchronized void recordRound(PollRound round, boolean ignoreMissing) {
+    synchronized void recordRound(PollRound round, IntPredicate isIgnorable) {
         latestStates.putAll(round.states());
         PollRound.Leader leader = round.findConfirmedLeader();
         if (leader != null && !leader.state().collectVoterIds().contains(nodeId)) {
@@ -66,7 +67,10 @@ final class VoteGuard {
         }
         Set<Integer> otherVoterIds = Sets.difference(newest.get().collectVoterIds(), Set.of(nodeId));
         missingVoterIds = Sets.difference(otherVoterIds, latestStates.keySet()).immutableCopy();
-        if (missingVoterIds.isEmpty() || (ignoreMissing && !open)) {
+        // Empty voters would start a second log, whose entries have the terms and indexes of the missing one's.
+        boolean hasEntries = !newest.get().lastEntry().equals(LogPosition.NONE);
+        if (missingVoterIds.isEmpty()
+                || (!open && hasEntries && missingVoterIds.stream().allMatch(isIgnorable::test))) {
             Collection<LogState> others =
                     Maps.filterKeys(latestStates, otherVoterIds::contains).values();
             lowerFloors(

@@ -167,7 +167,7 @@ final class SimulatedShard {
             callOthers(Node::getState, (other, state) -> {
                 states.put(other.id, state);
                 PollRound round = new PollRound(0, states);
-                guard.recordRound(round, false);
+                guard.recordRound(round, _ -> false);
                 PollRound.Leader leader = round.findConfirmedLeader();
                 checkProperty(leader == null || leader.commitIndex() + 1 >= committedCount, "a proof misses a commit");
                 if (random.nextInt(4) == 0) {

@@ -43,12 +43,26 @@ final class VoteGuardTest {
         LogState follower = new LogState(4, new LogPosition(4, 90), true, null, null, List.of(Set.of(3, 4, 5)));
         LogState leader = new LogState(4, new LogPosition(4, 91), true, 90L, null, follower.voterSets());
 
-        guard.recordRound(new PollRound(0, Map.of(2, empty, 3, leader, 4, follower)), false);
+        guard.recordRound(new PollRound(0, Map.of(2, empty, 3, leader, 4, follower)), _ -> false);
 
         assertThat(guard.allowsLeader(4)).isTrue();
         assertThat(guard.allowsPreVote(new LogPosition(1, 20))).isFalse();
         assertThat(guard.allowsVote(5, new LogPosition(1, 20))).isFalse();
         assertThat(guard.allowsVote(5, follower.lastEntry())).isTrue();
+    }
+
+    @Test
+    void overrideNeedsOneLogWithEntries() {
+        VoteGuard guard = new VoteGuard(1, true);
+        LogState empty = new LogState(0, LogPosition.NONE, false, null, null, List.of(Set.of(1, 2, 3)));
+        LogState survivor = new LogState(4, new LogPosition(4, 90), false, null, null, empty.voterSets());
+
+        guard.recordRound(new PollRound(0, Map.of(1, empty, 2, empty)), _ -> true);
+        assertThat(guard.isOpen()).isFalse();
+
+        guard = new VoteGuard(1, true);
+        guard.recordRound(new PollRound(0, Map.of(1, empty, 3, survivor)), _ -> true);
+        assertThat(guard.allowsVote(5, survivor.lastEntry())).isTrue();
     }
 
     @Test
@@ -67,7 +81,7 @@ final class VoteGuardTest {
         LogState old = new LogState(1, new LogPosition(1, 5), true, null, null, List.of(Set.of(1, 2, 3)));
         LogState current = new LogState(2, new LogPosition(2, 9), true, null, null, List.of(Set.of(1, 3, 4)));
 
-        guard.recordRound(new PollRound(0, Map.of(1, old, 2, old, 3, current)), false);
+        guard.recordRound(new PollRound(0, Map.of(1, old, 2, old, 3, current)), _ -> false);
 
         assertThat(guard.isOpen()).isFalse();
         assertThat(guard.getMissingVoterIds()).containsExactly(4);
