@@ -51,6 +51,19 @@ class ChangeRuleTest {
     }
 
     @Test
+    void deletionWithoutATimeDoesNotCountAnExpiredEntity() {
+        applyWrite(A, 1, 10, 1);
+        applyWrite(B, 1, 10, 2);
+        StoredEntity written = entity;
+
+        commitMillis += 1000;
+        assertThat(applyEvent(new EntityDeletion(1, NO_EVENT_TIME))).isEqualTo(ChangeOutcome.APPLIED_TO_EXISTING);
+        entity = written;
+        commitMillis += 1000;
+        assertThat(applyEvent(new EntityDeletion(1, NO_EVENT_TIME))).isEqualTo(ChangeOutcome.APPLIED_TO_ABSENT);
+    }
+
+    @Test
     void heldUpdateYieldsToEveryLaterChange() {
         for (EntityEvent later : List.of(
                 createWrite(A, START_MILLIS + 2, 10, 0),

@@ -160,7 +160,8 @@ public final class ChangeRule {
                     tryDecode(() -> decodeState(null, previous, commitMillis)),
                     () -> decodeState(null, StoredEntity.ABSENT, commitMillis));
             var _ = state.applyDeletion(eventMillis);
-            return new Result(ChangeOutcome.ofApplied(previous.hasRow()), state.encode());
+            boolean existed = version >= 3 ? readRow(previous, commitMillis).row() != null : previous.hasRow();
+            return new Result(ChangeOutcome.ofApplied(existed), state.encode());
         }
         EntityState state =
                 tryDecode(() -> decodeState(previous.hasRow() ? decodeRow(previous) : null, previous, commitMillis));
