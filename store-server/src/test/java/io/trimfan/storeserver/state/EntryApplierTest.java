@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EntryApplierTest {
     private static final int MAX_HISTORY_ENTITY_COUNT = 10;
@@ -183,6 +184,18 @@ final class EntryApplierTest {
 
         assertThat(readPage(0, 100).entities().decode().getLast().changedGroups())
                 .containsExactly("topics");
+    }
+
+    /** The first root was killed with its batch in transit, and its client has continued on another. */
+    @Test
+    @ExpectedToFail("K305: the shard orders only the batches of one writer, and accepts any until its deadline")
+    void delayedBatchOfADeadWriterDoesNotOverwriteALaterChange() {
+        ChangeBatch delayed = createBatch(WRITER_ID, 0, 0, createWrite(7, 1));
+        applyBatch(createBatch(UUID.randomUUID(), 0, 0, createWrite(7, 2)));
+
+        applyBatch(delayed);
+
+        assertThat(readRevision(7)).isEqualTo(2);
     }
 
     /** Allocations stand for the time, which depends on the machine. */
