@@ -8,15 +8,19 @@ import static org.awaitility.Awaitility.await;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.peer.PeerMethod;
+import io.trimfan.storeserver.raft.RaftReplica;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -57,6 +61,30 @@ final class LeadershipTest {
 
         writeRows(store.getReplica(follower), ROW_COUNT, 1);
         assertThat(readRevisions(store.getReplica(follower), ROW_COUNT)).containsExactly(1L);
+    }
+
+    @Test
+    void aLeaderWritesAfterAHandoverThatFailsAtOnce() throws IOException, ReflectiveOperationException {
+        store.startAll();
+        int leader = store.awaitLeader();
+        int[] followers = {leader % 3 + 1, (leader + 1) % 3 + 1};
+        RaftReplica replica = ((LocalReplica) store.getReplica(leader)).getReplica();
+        Object division = openField(replica, "division").get(replica);
+        // Ratis then sees the refused connection before it starts the transfer's timer, which is otherwise a race.
+        openField(division, "serverExecutor").set(division, MoreExecutors.newDirectExecutorService());
+        IntStream.of(followers).forEach(store::closePeerPort);
+
+        replica.resignLeadership();
+
+        IntStream.of(followers).forEach(store::openPeerPort);
+        writeRows(store.getReplica(leader), ROW_COUNT, 1);
+        assertThat(readRevisions(store.getReplica(followers[0]), ROW_COUNT)).containsExactly(1L);
+    }
+
+    private static Field openField(Object target, String name) throws NoSuchFieldException {
+        Field field = target.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
     }
 
     @Test

@@ -241,6 +241,7 @@ public final class RaftReplica implements AutoCloseable {
         sender.sendHeartbeats();
         sender.checkJoiningMembers();
         sender.removeFormerMembers();
+        RatisInternals.clearFailedTransfer(division);
         handover.checkFitness(proofs.getAppliedIndex(), monitor.listOtherVoterStates());
         membership.removeUnresponsiveListeners();
         relay.relayEntriesIfNeeded();

@@ -10,7 +10,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
@@ -19,6 +21,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
+import org.jspecify.annotations.Nullable;
 
 /** What Ratis has no public method for. The tests of the callers fail if a new version of it changes this. */
 final class RatisInternals {
@@ -55,6 +58,16 @@ final class RatisInternals {
                     return Thread.holdsLock(division) || super.awaitTermination(timeout, unit);
                 }
             });
+        }
+    }
+
+    /** Ratis never forgets a transfer of the leadership that fails at once, and its leader then refuses every request. */
+    static void clearFailedTransfer(RaftServer.Division division) {
+        @SuppressWarnings("unchecked") // Only null is stored.
+        var pending = (AtomicReference<@Nullable Object>) getField(getField(division, "transferLeadership"), "pending");
+        Object transfer = pending.get();
+        if (transfer != null && ((Future<?>) getField(transfer, "replyFuture")).isDone()) {
+            pending.compareAndSet(transfer, null);
         }
     }
 
