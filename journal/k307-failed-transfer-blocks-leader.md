@@ -8,6 +8,7 @@ fix](k183-election-in-joint-configuration.md) transfers the leadership before a 
 
 **Fix.** Each tick clears a transfer that has ended.
 
-**Test.** `LeadershipTest.aLeaderWritesAfterAHandoverThatFailsAtOnce`, which forces the race.
+**Test.** `LeadershipTest.aLeaderWritesAfterAHandoverThatFailsAtOnce`, which forces the race. Its first form cut off both followers and passed without
+the fix, because the election that followed cleared the transfer.
 
 **Cost.** Three more private fields of Ratis.

@@ -20,11 +20,15 @@ import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,18 +71,32 @@ final class LeadershipTest {
     void aLeaderWritesAfterAHandoverThatFailsAtOnce() throws IOException, ReflectiveOperationException {
         store.startAll();
         int leader = store.awaitLeader();
-        int[] followers = {leader % 3 + 1, (leader + 1) % 3 + 1};
+        int successor = leader % 3 + 1;
         RaftReplica replica = ((LocalReplica) store.getReplica(leader)).getReplica();
-        Object division = openField(replica, "division").get(replica);
+        var division = (RaftServer.Division) openField(replica, "division").get(replica);
+        writeRows(store.getReplica(leader), ROW_COUNT, 1);
+        // Ratis waits with a timer for a successor that lags.
+        await().atMost(TestStore.TIMEOUT)
+                .during(Duration.ofMillis(200))
+                .until(() -> store.getStatus(successor).appliedIndex()
+                        == division.getRaftLog().getLastEntryTermIndex().getIndex());
         // Ratis then sees the refused connection before it starts the transfer's timer, which is otherwise a race.
         openField(division, "serverExecutor").set(division, MoreExecutors.newDirectExecutorService());
-        IntStream.of(followers).forEach(store::closePeerPort);
+        store.closePeerPort(successor);
 
-        replica.resignLeadership();
+        RaftClientReply reply = division.getRaftServer()
+                .transferLeadership(new TransferLeadershipRequest(
+                        ClientId.randomId(),
+                        division.getId(),
+                        division.getGroup().getGroupId(),
+                        1,
+                        RaftPeerId.valueOf(Integer.toString(successor)),
+                        1000));
 
-        IntStream.of(followers).forEach(store::openPeerPort);
-        writeRows(store.getReplica(leader), ROW_COUNT, 1);
-        assertThat(readRevisions(store.getReplica(followers[0]), ROW_COUNT)).containsExactly(1L);
+        assertThat(reply.isSuccess()).isFalse();
+        store.openPeerPort(successor);
+        writeRows(store.getReplica(leader), ROW_COUNT, 2);
+        assertThat(readRevisions(store.getReplica(successor), ROW_COUNT)).containsExactly(2L);
     }
 
     private static Field openField(Object target, String name) throws NoSuchFieldException {
