@@ -20,7 +20,10 @@ public interface CommitTracker {
     /** Returns the URI's {@code HOST:PORT/DATABASE}. */
     String getStoreName();
 
-    /** Returns the latest commit that this process has seen on every replica. Never blocks. */
+    /**
+     * Returns the latest commit that this process has seen on every replica, or the argument of {@link #requirePosition} until
+     * a poll finds that the server is not regressed. Never blocks.
+     */
     Position getLatestPosition();
 
     /** Blocks until the server's disk has every position that {@link #getLatestPosition} has returned. */

@@ -39,6 +39,10 @@ final class CommitHistory {
     @GuardedBy("this")
     private final NavigableMap<Long, Long> commitCountsByEpoch = new TreeMap<>();
 
+    /** The registry's position, until a comparison finds no loss. Epochs seen before that may belong to a regressed server. */
+    @GuardedBy("this")
+    private @Nullable Position unverifiedPosition;
+
     /**
      * Counts a commit of everything that was sent on {@code connection}. A positive {@code lostEpoch} gives up the commits up
      * to that epoch. Returns the epoch, its commit count, and the highest {@code replicaCount} of its commits.
@@ -76,6 +80,21 @@ final class CommitHistory {
         }
     }
 
+    synchronized void requirePosition(Position position) {
+        rememberCommits(position.epoch(), position.commitCount());
+        unverifiedPosition = position;
+    }
+
+    private synchronized @Nullable Position getUnverifiedPosition() {
+        return unverifiedPosition;
+    }
+
+    private synchronized void markVerified(@Nullable Position position) {
+        if (position != null && position.equals(unverifiedPosition)) {
+            unverifiedPosition = null;
+        }
+    }
+
     /** Whether {@code epoch} is the latest that this process has found to follow all others. */
     synchronized boolean isLatestEpoch(long epoch) {
         return !commitCountsByEpoch.isEmpty() && commitCountsByEpoch.lastKey() == epoch;
@@ -88,6 +107,9 @@ final class CommitHistory {
     }
 
     synchronized Position getLatestPosition() {
+        if (unverifiedPosition != null) {
+            return unverifiedPosition;
+        }
         return commitCountsByEpoch.descendingMap().entrySet().stream()
                 .filter(entry -> entry.getValue() > 0)
                 .map(entry -> new Position(entry.getKey(), entry.getValue()))
@@ -101,6 +123,7 @@ final class CommitHistory {
 
     /** Blocks. It notes what is missing on the server itself, for the processes that start later. */
     Comparison compareWithServer(ValkeyConnection connection) {
+        Position comparedPosition = getUnverifiedPosition();
         var commands = connection.getCommands();
         for (ScoredValue<byte[]> missing : awaitResult(commands.zrangeWithScores(ValkeyKeys.MISSING_COMMITS, 0, -1))) {
             rememberCommits(Long.parseLong(new String(missing.getValue(), US_ASCII)), (long) missing.getScore());
@@ -121,6 +144,7 @@ final class CommitHistory {
         if (lostEpoch != 0) {
             return new Comparison(lostEpoch, floor, noteError);
         }
+        markVerified(comparedPosition);
         // The latest commit may still be on its way to the replicas, and a failover may then discard it.
         long epoch = parseField(fields, "epoch");
         rememberCommits(

@@ -30,7 +30,7 @@ record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer, Atomi
 
     @Override
     public void requirePosition(Position position) {
-        node.getHistory().rememberCommits(position.epoch(), position.commitCount());
+        node.getHistory().requirePosition(position);
         // Without an answer, the last proof expires.
         awaitSuccess(node.getMonitor().requestPoll(), ReadLimiter.TIMEOUT);
     }

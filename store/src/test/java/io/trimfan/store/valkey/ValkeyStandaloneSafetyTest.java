@@ -419,6 +419,23 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     }
 
     @Test
+    void laterEpochOfARegressedServerDoesNotReplaceTheRequiredPosition() {
+        writeRow(1);
+        CommitTracker tracker = requireNonNull(store.findCommitTracker());
+        CommitTracker.Position position = tracker.getLatestPosition();
+        tracker.requirePosition(position);
+        writeRow(2);
+        await().atMost(ValkeyServer.TIMEOUT)
+                .untilAsserted(() -> assertThat(tracker.getLatestPosition()).isGreaterThan(position));
+        var lostPosition = new CommitTracker.Position(position.epoch() - 1, 1);
+
+        tracker.requirePosition(lostPosition);
+
+        assertRegressed(1);
+        assertThat(tracker.getLatestPosition()).isEqualTo(lostPosition);
+    }
+
+    @Test
     void expiryOnAnOldDiskDoesNotMakeTheIntactDiskRegressed() throws IOException {
         awaitResult(store.writeRows(
                 CANDIDATE,
