@@ -6,7 +6,7 @@
 
 **Fix.** `CommitHistory.getLatestPosition` returns the registry's position until a comparison that began after `requirePosition` finds no loss. Roots and commands share this code.
 
-**Test.** `ValkeyStandaloneSafetyTest.laterEpochOfARegressedServerDoesNotReplaceTheRequiredPosition`.
+**Test.** `ValkeyStandaloneSafetyTest.laterEpochOfARegressedServerDoesNotReplaceTheRequiredPosition`. It fails without the fix. The original reproduction passes in both variants.
 
 **Cost.** None in formats or speed.
 
