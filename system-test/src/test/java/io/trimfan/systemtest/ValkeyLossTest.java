@@ -126,6 +126,36 @@ class ValkeyLossTest {
         }
     }
 
+    @Test
+    void lossOfARestoreOrACopyIsNoticedWithoutARoot(@TempDir Path directory) throws IOException {
+        valkey = new ExternalValkey(directory);
+        cluster = TestCluster.start(
+                1, spec -> spec.replicaCount(1).featureStore(new StoreSpec.External(valkey.getUri())));
+        cluster.getProcesses().stopNode("r0");
+        cluster.runCommand("catalog", "apply", cluster.writeFile("catalog.json", CATALOG));
+        assertThat(loadLikes(1).exitCode()).isZero();
+        Path backup = directory.resolve("features-backup");
+        String otherUri = "sqlite:" + directory.resolve("other.db");
+        cluster.runCommand("features", "backup", backup);
+        cluster.runCommand("features", "restore", backup, "--feature-store", otherUri);
+
+        for (Object[] transfer : new Object[][] {
+            {"features", "restore", backup},
+            {"features", "copy", "--from", otherUri, "--to", valkey.getUri(), "--keep-source-writable"}
+        }) {
+            Path oldData = valkey.copyData();
+            valkey.flushAll();
+            cluster.runCommand(transfer);
+            cluster.runCommand("features", "get", 1, "--scope=candidate");
+            valkey.restartWithData(oldData);
+
+            assertThat(cluster.tryCommand("features", "get", 1, "--scope=candidate")
+                            .toString())
+                    .contains("lacks acknowledged writes");
+            cluster.runCommand("admin", "accept-store-restore");
+        }
+    }
+
     /** Leaves the server like a restore that is killed after its first batch. */
     private void importWithoutFinishing(Path backup, String temporaryUri) {
         cluster.runCommand("features", "restore", backup, "--feature-store", temporaryUri);

@@ -70,5 +70,6 @@ final class CopyCommand implements Runnable {
                         "The source now refuses writes. To keep using it, run 'trimfan admin resume-store-writes'.");
             }
         });
+        cluster.recordStoreInRegistry(target);
     }
 }

@@ -33,6 +33,7 @@ final class RestoreCommand implements Runnable {
         EntityCounts counts =
                 StoreTransfer.restoreBackup(directory, fetchCatalog(), store.getUri(), store.loadCredentials());
         output.printResult(counts, () -> output.printLine("Restored and verified %s.", counts));
+        store.getCluster().recordStoreInRegistry(store.getUri());
     }
 
     private Catalog fetchCatalog() {

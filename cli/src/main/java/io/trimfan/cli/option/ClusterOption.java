@@ -10,6 +10,8 @@ import io.trimfan.store.FeatureStore;
 import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.CommitTracker.Position;
 import io.trimfan.store.backend.StoreUri;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -110,6 +112,19 @@ public final class ClusterOption {
                 throw e;
             }
             warnOfUncheckedStore(e);
+        }
+    }
+
+    /** Records the latest commit of {@code storeUri} in the registry, if that is the cluster's Valkey or Redis server. */
+    public void recordStoreInRegistry(String storeUri) {
+        if (findTrackedStoreName(storeUri) != null) {
+            try (FeatureStore store = FeatureStore.open(storeUri);
+                    Closer closer = Closer.create()) {
+                startWitness(storeUri, store, /* allowsUnchecked= */ true, closer);
+                Objects.requireNonNull(store.findCommitTracker()).checkPollSucceeds();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 
