@@ -14,4 +14,5 @@ Refusing writes from the start of the drain would be simpler, but would fail som
 **Test.** `DrainedWriteTest` and `WriteQueueTest`. The stop between slices is covered only by the tester's script.
 
 **Cost.** A root can take longer than 10 s to close its connections: up to 9.5 s more with the replicated store, and one commit with the
-others. It exited after 12 and 16 s in the two scripts.
+others. It exited after 12 and 16 s in the two scripts, and after 30 s with Valkey paused. A connection of maximum age gets its
+final `GOAWAY` after 10 minutes instead of 10 s, so a client that ignores the first one can make a stop take the whole drain.
