@@ -1,19 +1,24 @@
-# K323: a registry disk from before a restore replaces the restored registry (open)
+# K323: a registry disk from before a restore replaced the restored registry
 
 **Found by** an independent tester (a model) of the operator's tools. After the loss of every disk and `admin restore`, one member started
 with its earlier disk. At the next election it led, an acknowledged rollback was gone from all three disks, and the leaf returned to the
 withdrawn version.
 
 **Cause.** Empty members start again at ZooKeeper's epoch 1, so any earlier disk that has seen a few elections has the longest log. With two
-lost disks and a lagging survivor it is the same.
+lost disks and a lagging survivor it is the same. A disk with a lower epoch shared zxids with other changes, and took a partial update.
 
-**Fix.** None. A quorum of empty members skipped the epoch ahead to the time, as after `force-quorum`. That passed the tester's script, and
-was undone because it caused [K331](k331-empty-registry-replaces-intact-disks.md).
+**Fix.** Before it votes or follows, a restarted member compares the cluster ID and the registry's own epoch, which is a time, with those
+that the others have seen committed. If its cluster has a later epoch, or a quorum has another cluster with content, it moves its log to
+`superseded` and joins as an empty member. An epoch counts only once a quorum has served it, since an election can discard the end of a log.
 
-Skipping after every possible loss was rejected. There the other members can elect a leader without the one that skips, and ZooKeeper then
-never lets that one follow. The two bugs differ only in whether the new registry has content, so the skip belongs at the end of a restore.
-That needs an election at that point, and has not been tried.
+**What failed.** A quorum of empty members skipped ZooKeeper's epoch ahead to the time, which caused
+[K331](k331-empty-registry-replaces-intact-disks.md) and was undone. Skipping after every possible loss was rejected: the others can elect a
+leader without the member that skips, which ZooKeeper then never lets follow. The test that was marked as expected to fail then passed once
+on a slow machine, and failed the build: it depended on the number of elections on each disk.
 
-**Test.** `ReturningRegistryDiskTest.lostDiskThatReturnsDoesNotReplaceLaterChanges`, expected to fail.
+**Test.** `ReturningRegistryDiskTest` and `ClusterStatusTest`.
 
-**Cost.** None.
+**Cost.** A member that missed the start of an epoch copies the whole registry, and keeps one archived log. Members poll for their epoch
+five times a second, so it is unprotected if all of them die within that interval and an earlier disk then returns. Members of an earlier
+release report no epoch. Two disks of an earlier cluster that return at once replace a new cluster that was not restored from it, and its
+remaining log is archived.

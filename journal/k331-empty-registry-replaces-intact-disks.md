@@ -9,4 +9,4 @@ directories, as with unmounted volumes. When their disks were back, every model 
 
 **Test.** `ReturningRegistryDiskTest.startWithEmptyDirectoriesDoesNotReplaceIntactDisks`.
 
-**Cost.** K323 is open again.
+**Cost.** K323 needed another fix.

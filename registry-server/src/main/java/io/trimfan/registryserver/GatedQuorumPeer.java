@@ -1,9 +1,13 @@
 package io.trimfan.registryserver;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.registryserver.VotingGate.Decision;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,6 +48,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     private final CompletableFuture<GatedQuorumPeer> started = new CompletableFuture<>();
     private final AtomicLong electionCount = new AtomicLong();
     private volatile long electionZxid; // Other threads must not read the database, which synchronization replaces.
+    private volatile ClusterStatus clusterStatus;
     private volatile boolean isVerified;
     private volatile boolean mayVote;
     private volatile long backoffMillis;
@@ -54,6 +59,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         this.options = options;
         this.statusExchange = statusExchange;
         this.override = override;
+        clusterStatus = ClusterStatus.createEmpty(options.id());
     }
 
     /** Completes once the database is loaded and the client port is open. */
@@ -76,6 +82,16 @@ final class GatedQuorumPeer extends QuorumPeer {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    ClusterStatus getClusterStatus() {
+        return clusterStatus;
+    }
+
+    /** {@code status} is what a quorum serves. */
+    void recordCommittedCluster(ClusterStatus status) throws IOException {
+        new CommittedClusterFile(options.dataDirectory()).writeRecord(status.cluster());
+        clusterStatus = status.withCommitted(true);
     }
 
     @Override
@@ -119,7 +135,7 @@ final class GatedQuorumPeer extends QuorumPeer {
 
     @Override
     protected Election makeLEStrategy() {
-        electionZxid = super.getLastLoggedZxid();
+        readLogPosition();
         started.complete(this);
         delayRepeatedElection();
         electionCount.incrementAndGet();
@@ -137,6 +153,46 @@ final class GatedQuorumPeer extends QuorumPeer {
                         election.shutdown();
                     }
                 };
+    }
+
+    private void readLogPosition() {
+        electionZxid = super.getLastLoggedZxid();
+        ClusterStatus logged = ClusterStatus.readStatus(options.id(), getZkDb().getDataTree());
+        try {
+            clusterStatus = logged.withCommitted(
+                    new CommittedClusterFile(options.dataDirectory()).containsRecord(logged.cluster()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * A superseded log may be from a lost disk. It could win an election, or share zxids with other changes, so the member
+     * continues as an empty one.
+     */
+    private void archiveLog() {
+        Path archiveDirectory = options.dataDirectory().resolve("superseded");
+        LOGGER.warn(
+                "Moving the log of {} to {}, because other members have a later epoch or another cluster",
+                clusterStatus.cluster(),
+                archiveDirectory);
+        try {
+            Path logDirectory = getTxnFactory().getSnapDir().toPath();
+            getTxnFactory().close();
+            if (Files.exists(archiveDirectory)) {
+                MoreFiles.deleteRecursively(archiveDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+            Files.move(logDirectory, archiveDirectory);
+            super.setTxnFactory(new SyncedSnapshotLog(options.dataDirectory()));
+            super.setZKDatabase(new QuotaFreeDatabase(getTxnFactory()));
+            initConfigInZKDatabase();
+            getZkDb().loadDataBase();
+            setCurrentEpoch(0);
+            setAcceptedEpoch(0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        readLogPosition();
     }
 
     /**
@@ -167,14 +223,23 @@ final class GatedQuorumPeer extends QuorumPeer {
     private Decision evaluateGate() {
         MemberStatus self = getMemberStatus();
         List<MemberStatus> reachable = new ArrayList<>();
+        List<ClusterStatus> clusters = new ArrayList<>();
         List<Integer> unreachableIds = new ArrayList<>();
         for (int memberId = 1; memberId <= options.members().size(); memberId++) {
             MemberStatus status = memberId == self.id() ? self : statusExchange.fetchStatus(memberId);
-            if (status == null) {
+            ClusterStatus cluster = memberId == self.id() || status == null
+                    ? clusterStatus
+                    : statusExchange.fetchClusterStatus(memberId);
+            if (status == null || cluster == null) {
                 unreachableIds.add(memberId);
             } else {
                 reachable.add(status);
+                clusters.add(cluster);
             }
+        }
+        if (clusterStatus.isSupersededBy(clusters, options.members().size())) {
+            archiveLog();
+            return Decision.WAIT;
         }
         Decision decision =
                 VotingGate.makeDecision(self, reachable, options.members().size());

@@ -68,6 +68,9 @@ public final class RegistryServer implements AutoCloseable {
         Thread.ofPlatform().name("registry-peer").start(() -> runPeer(config));
         CompletableFuture.anyOf(peer.getStartFuture(), termination).join();
         Thread.setDefaultUncaughtExceptionHandler(handler);
+        // This one goes first, so that a member with a status is never taken for one of an earlier release.
+        adminServer.addEndpoint(
+                StatusExchange.CLUSTER_PATH, nonce -> statusExchange.createResponse(peer.getClusterStatus(), nonce));
         adminServer.addEndpoint(
                 StatusExchange.PATH, nonce -> statusExchange.createResponse(peer.getMemberStatus(), nonce));
         snapshotPurger = new DatadirCleanupManager(
@@ -125,6 +128,7 @@ public final class RegistryServer implements AutoCloseable {
                     EpochTrigger trigger = new EpochTrigger(peer.getCurrentEpoch(), listEpochReports());
                     if (trigger.equals(handledTrigger) || tryInitializeCluster(trigger.leaderEpoch())) {
                         handledTrigger = trigger;
+                        recordCommittedCluster();
                         isInitialized = true;
                         if (peer.isServing()) {
                             override.deleteFile();
@@ -155,11 +159,35 @@ public final class RegistryServer implements AutoCloseable {
         }
     }
 
-    /** Returns false if the quorum was lost meanwhile. */
-    private boolean tryInitializeCluster(long leaderEpoch) throws IOException {
+    private void recordCommittedCluster() throws IOException {
+        ZooKeeperServer server = peer.getActiveServer();
+        if (server == null) {
+            return;
+        }
+        ClusterStatus status =
+                ClusterStatus.readStatus(options.id(), server.getZKDatabase().getDataTree());
+        if (!status.hasCluster() || status.withCommitted(true).equals(peer.getClusterStatus())) {
+            return;
+        }
+        // A server that is stopping applies its uncommitted changes to the tree, so a client must confirm the record.
+        try (RegistryClient client = connectClient()) {
+            if (client.getSession().runTransaction(Transaction::getCluster).equals(status.cluster())) {
+                peer.recordCommittedCluster(status);
+            }
+        } catch (TrimfanException e) {
+            LOGGER.warn("Reading the cluster's epoch will be retried: {}", e.getMessage());
+        }
+    }
+
+    private RegistryClient connectClient() {
         HostAndPort address =
                 HostAndPort.fromParts(options.getMember(options.id()).host(), options.clientPort());
-        try (RegistryClient client = RegistryClient.connect(address.toString(), options.credentials())) {
+        return RegistryClient.connect(address.toString(), options.credentials());
+    }
+
+    /** Returns false if the quorum was lost meanwhile. */
+    private boolean tryInitializeCluster(long leaderEpoch) throws IOException {
+        try (RegistryClient client = connectClient()) {
             client.getSession().runOperation(znodes -> {
                 Transaction.initializeCluster(znodes);
                 znodes.applyAccessPolicy(RegistryPaths.BASE);

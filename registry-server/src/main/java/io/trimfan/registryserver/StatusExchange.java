@@ -8,25 +8,28 @@ import com.google.common.net.HostAndPort;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.node.Role;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
 import java.util.UUID;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges {@link MemberStatus} over the admin ports, which are unauthenticated. So a response carries an HMAC of the
+ * Exchanges {@link MemberStatus} and {@link ClusterStatus} over the admin ports, which are unauthenticated. So a response carries an HMAC of the
  * request's nonce and the status, keyed by the admin token.
  */
 final class StatusExchange {
     static final String PATH = "/member";
+    static final String CLUSTER_PATH = "/cluster";
 
     private static final int TIMEOUT_MILLIS = 2000;
     private static final int MAX_RESPONSE_SIZE = 1024;
 
-    private record Response(MemberStatus status, String hmac) {}
+    private record Response<T>(T status, String hmac) {}
 
     private final RegistryOptions options;
     private final HashFunction hmac;
@@ -36,37 +39,58 @@ final class StatusExchange {
         hmac = Hashing.hmacSha256((PATH + options.credentials().getToken(Role.ADMIN)).getBytes(UTF_8));
     }
 
-    String createResponse(MemberStatus status, String nonce) {
-        return new String(Json.toBytes(signStatus(status, nonce)), UTF_8);
+    String createResponse(Record status, String nonce) {
+        return new String(Json.toBytes(new Response<>(status, computeHmac(status, nonce))), UTF_8);
     }
 
     /** Returns null unless the member answers, with its own ID and the same token. */
     @Nullable
     MemberStatus fetchStatus(int memberId) {
-        MemberAddress member = options.getMember(memberId);
-        String nonce = UUID.randomUUID().toString();
-        URI uri = URI.create("http://" + HostAndPort.fromParts(member.host(), member.adminPort()) + PATH + "?" + nonce);
         try {
-            URLConnection connection = uri.toURL().openConnection(Proxy.NO_PROXY);
-            connection.setConnectTimeout(TIMEOUT_MILLIS);
-            connection.setReadTimeout(TIMEOUT_MILLIS);
-            try (InputStream body = connection.getInputStream()) {
-                Response response = Json.parse(body.readNBytes(MAX_RESPONSE_SIZE), Response.class, "member status");
-                MemberStatus status = response.status();
-                return response.equals(signStatus(status, nonce)) && status.id() == memberId ? status : null;
-            }
+            return fetchVerified(memberId, PATH, MemberStatus.class, MemberStatus::id);
         } catch (IOException | TrimfanException _) {
             return null;
         }
     }
 
-    private Response signStatus(MemberStatus status, String nonce) {
-        return new Response(
-                status,
-                hmac.newHasher()
-                        .putString(nonce, UTF_8)
-                        .putBytes(Json.toBytes(status))
-                        .hash()
-                        .toString());
+    /** As {@link #fetchStatus}. A member of an earlier release has no such endpoint, and supersedes no log. */
+    @Nullable
+    ClusterStatus fetchClusterStatus(int memberId) {
+        try {
+            return fetchVerified(memberId, CLUSTER_PATH, ClusterStatus.class, ClusterStatus::id);
+        } catch (FileNotFoundException _) {
+            return ClusterStatus.createEmpty(memberId);
+        } catch (IOException | TrimfanException _) {
+            return null;
+        }
+    }
+
+    private <T extends Record> @Nullable T fetchVerified(
+            int memberId, String path, Class<T> type, ToIntFunction<T> idGetter) throws IOException {
+        MemberAddress member = options.getMember(memberId);
+        String nonce = UUID.randomUUID().toString();
+        URI uri = URI.create("http://" + HostAndPort.fromParts(member.host(), member.adminPort()) + path + "?" + nonce);
+        URLConnection connection = uri.toURL().openConnection(Proxy.NO_PROXY);
+        connection.setConnectTimeout(TIMEOUT_MILLIS);
+        connection.setReadTimeout(TIMEOUT_MILLIS);
+        try (InputStream body = connection.getInputStream()) {
+            Response<T> response = Json.MAPPER.readValue(
+                    body.readNBytes(MAX_RESPONSE_SIZE),
+                    Json.MAPPER.getTypeFactory().constructParametricType(Response.class, type));
+            T status = response == null ? null : response.status();
+            return status != null
+                            && computeHmac(status, nonce).equals(response.hmac())
+                            && idGetter.applyAsInt(status) == memberId
+                    ? status
+                    : null;
+        }
+    }
+
+    private String computeHmac(Record status, String nonce) {
+        return hmac.newHasher()
+                .putString(nonce, UTF_8)
+                .putBytes(Json.toBytes(status))
+                .hash()
+                .toString();
     }
 }

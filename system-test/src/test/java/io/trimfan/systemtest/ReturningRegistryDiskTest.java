@@ -1,7 +1,9 @@
 package io.trimfan.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.trimfan.core.Json;
@@ -9,6 +11,7 @@ import io.trimfan.launcher.LocalCluster;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.TopologyAdmin;
+import io.trimfan.registry.storage.Transaction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +20,8 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three real registry members whose disks are taken away and given back. Each test has its own cluster. */
 class ReturningRegistryDiskTest {
@@ -33,6 +37,7 @@ class ReturningRegistryDiskTest {
         Files.write(processes.getClusterFilePath(), Json.toBytes(processes.getClusterFile()));
         startAllMembers();
         cluster.runCommand("partition", "add", "before-loss");
+        cluster.runCommand("admin", "backup", getBackupFile());
         // Each start raises ZooKeeper's epoch.
         for (int count = 0; count < 3; count++) {
             MEMBERS.forEach(processes::killNode);
@@ -59,14 +64,49 @@ class ReturningRegistryDiskTest {
     }
 
     @Test
-    @ExpectedToFail("K323: the earlier disk has a higher ZooKeeper epoch, so it counts as the longest log")
     void lostDiskThatReturnsDoesNotReplaceLaterChanges() throws IOException {
         startAllMembers();
         cluster.runCommand("partition", "add", "after-loss");
+        waitUntilClusterIsRecorded();
 
         restartWithEarlierDisks(MEMBERS.subList(0, 1));
 
-        assertThat(listPartitions()).contains("after-loss");
+        assertThat(listPartitions()).containsExactly("after-loss");
+        assertThat(processes.getDataDirectory(MEMBERS.getFirst()).resolve("superseded"))
+                .isNotEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void lostDisksThatReturnDoNotReplaceARestoredRegistry(int diskCount) throws IOException {
+        startAllMembers();
+        cluster.runCommand("admin", "restore", getBackupFile());
+        cluster.runCommand("partition", "add", "after-loss");
+        waitUntilClusterIsRecorded();
+
+        restartWithEarlierDisks(MEMBERS.subList(0, diskCount));
+
+        assertThat(listPartitions()).contains("before-loss", "after-loss");
+    }
+
+    /** Members poll for their cluster, and may not be killed before they have seen it. */
+    private void waitUntilClusterIsRecorded() {
+        try (RegistryClient client = connectFirstMember()) {
+            long epoch =
+                    client.getSession().runTransaction(Transaction::getCluster).epoch();
+            for (String member : MEMBERS) {
+                await().atMost(TestCluster.TIMEOUT).untilAsserted(() -> {
+                    JsonNode status = TestCluster.parseJson(cluster.sendGet(member, "/cluster"))
+                            .get("status");
+                    assertThat(status.at("/cluster/epoch").asLong()).isEqualTo(epoch);
+                    assertThat(status.get("committed").asBoolean()).isTrue();
+                });
+            }
+        }
+    }
+
+    private Path getBackupFile() {
+        return processes.getClusterFilePath().resolveSibling("registry.zip");
     }
 
     private void restartWithEarlierDisks(List<String> members) throws IOException {
@@ -87,9 +127,13 @@ class ReturningRegistryDiskTest {
         MEMBERS.forEach(processes::waitUntilReady);
     }
 
+    private RegistryClient connectFirstMember() {
+        return RegistryClient.connect(
+                processes.getNode(MEMBERS.getFirst()).address().toString(), Credentials.NONE);
+    }
+
     private List<String> listPartitions() {
-        try (RegistryClient client = RegistryClient.connect(
-                processes.getNode(MEMBERS.getFirst()).address().toString(), Credentials.NONE)) {
+        try (RegistryClient client = connectFirstMember()) {
             return List.copyOf(new TopologyAdmin(client).getTopology().partitions());
         }
     }

@@ -22,7 +22,7 @@ public final class RecordCodec {
         return compressContent(Json.toBytes(record));
     }
 
-    static <T> T decodeRecord(byte[] stored, Class<T> type, String path) {
+    public static <T> T decodeRecord(byte[] stored, Class<T> type, String path) {
         return decodeRecord(stored, type, path, BlobStore.MAX_CONTENT_SIZE);
     }
 
