@@ -13,6 +13,7 @@ The probe tells the two cases apart, and takes any answer that it does not under
 
 **Tests.** `RegistrySessionTest.closeDoesNotWaitForUnresponsiveMember` and `commandFailsAfterOneAttemptIfNoMemberResponds`. The second replaced a limit of 8 s, which a busy
 machine would exceed, with the count of attempts. `RegistryTimeoutTest` restores the limit without a clock: it adds up the timeout of the attempt, from the
-session timeout that the client really requests, and those of the probe and the close. The sum is 7.5 s.
+session timeout that the client really requests, and those of the probe and the close. The sum is 7.5 s. With a simulated clock, it also shows that the wait
+for a connection ends once the session is 6 s old.
 
 **Cost.** One more connection per member, once per process that starts during a fault. A command that was connected before the members paused still takes the longer way.

@@ -3,6 +3,7 @@ package io.trimfan.registry.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
@@ -42,11 +43,17 @@ public final class RegistrySession implements AutoCloseable {
     private final ZKClientConfig clientConfig;
     private final CuratorFramework curator;
     private final Heartbeat heartbeat;
-    private final Stopwatch sessionAge = Stopwatch.createStarted();
+    private final Stopwatch sessionAge;
     private final AtomicBoolean mayProbe = new AtomicBoolean(true);
 
     /** Connects in the background. */
     public RegistrySession(String connectString, Credentials credentials) {
+        this(connectString, credentials, Ticker.systemTicker());
+    }
+
+    /** @param ageTicker measures the session's age, which ends the wait for its first connection */
+    RegistrySession(String connectString, Credentials credentials, Ticker ageTicker) {
+        sessionAge = Stopwatch.createStarted(ageTicker);
         checkConnectString(connectString);
         this.connectString = connectString;
         accessPolicy = new AccessPolicy(credentials);

@@ -1,13 +1,18 @@
 package io.trimfan.registry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import io.trimfan.node.Credentials;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.jute.BinaryInputArchive;
 import org.apache.zookeeper.proto.ConnectRequest;
 import org.junit.jupiter.api.Test;
@@ -29,6 +34,30 @@ class RegistryTimeoutTest {
                         + RegistrySession.MAX_RETRY_DELAY_MILLIS
                         + RegistrySession.DISCONNECTED_CLOSE_TIMEOUT.toMillis())
                 .isLessThan(8000);
+    }
+
+    /** The session's clock advances by one step whenever it is read, so the machine's speed does not count. */
+    @Test
+    void waitForAConnectionEndsOnceTheSessionIsAsOldAsTheRetryTimeout() throws IOException {
+        Duration step = Duration.ofMillis(250);
+        AtomicLong ageNanos = new AtomicLong(-step.toNanos());
+        Ticker ticker = new Ticker() {
+            @Override
+            public long read() {
+                return ageNanos.addAndGet(step.toNanos());
+            }
+        };
+        try (ServerSocket member = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                RegistrySession session = new RegistrySession(
+                        String.join(",", Collections.nCopies(MEMBER_COUNT, "127.0.0.1:" + member.getLocalPort())),
+                        Credentials.NONE,
+                        ticker)) {
+            assertThatThrownBy(() -> session.runOperation(znodes -> znodes.listChildren(RegistryPaths.BASE)))
+                    .hasMessageContaining("is unavailable");
+        }
+
+        assertThat(Duration.ofNanos(ageNanos.get()))
+                .isBetween(RegistrySession.RETRY_TIMEOUT, RegistrySession.RETRY_TIMEOUT.plus(step));
     }
 
     private static int readRequestedSessionTimeoutMillis() throws IOException {
