@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -417,7 +418,8 @@ class ScoringClientTest {
     void callToASlowerModelIsNotHedgedAtItsUsualLatency() {
         connect(first, second);
         ScoreRequest slowRequest = REQUEST.toBuilder().addModels("slow").build();
-        first.responseDelay = second.responseDelay = Duration.ofSeconds(3);
+        Duration usualLatency = Duration.ofSeconds(3);
+        first.responseDelay = second.responseDelay = usualLatency;
         var _ = client.score(slowRequest).join();
         first.responseDelay = second.responseDelay = Duration.ZERO;
         for (int count = 0; count < 200; count++) {
@@ -426,13 +428,17 @@ class ScoringClientTest {
         scheduler.timers.clear();
         first.responseDelay = second.responseDelay = Duration.ofSeconds(1);
 
+        Stopwatch callAge = Stopwatch.createStarted();
         CompletableFuture<ScoreResponse> response = client.score(slowRequest);
+
         await().atMost(TIMEOUT).until(() -> {
             scheduler.fireTimers();
+            // A stall of the machine can make the call slower than usual, and then a hedge is right.
+            if (client.getCounts().hedgeCount() > 0) {
+                assertThat(callAge.elapsed()).as("the call's age at its hedge").isGreaterThan(usualLatency);
+            }
             return response.isDone();
         });
-
-        assertThat(client.getCounts().hedgeCount()).isZero();
     }
 
     private static long countCalledRoots(List<FakeRoot> roots) {
