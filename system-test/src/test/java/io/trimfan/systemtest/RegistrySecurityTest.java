@@ -190,12 +190,13 @@ class RegistrySecurityTest {
     void watchesAreLimitedInSize() throws Exception {
         ZooKeeper node = connectZooKeeper(Role.NODE);
         try {
+            // Any KeeperException would include a connection that a slow machine has lost.
             assertThatThrownBy(() -> {
                         for (int index = 0; index < 40; index++) {
                             node.exists("/" + index + "x".repeat(1_000_000), true);
                         }
                     })
-                    .isInstanceOf(KeeperException.class);
+                    .isInstanceOf(KeeperException.QuotaExceededException.class);
         } finally {
             node.close();
         }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPOutputStream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -204,7 +206,7 @@ class SlowClientTest extends AbstractApiTest {
     void timeInTheSocketCountsTowardsTheDeadline() throws IOException {
         assumeTrue(Epoll.isAvailable());
 
-        sendBehindBlockedEventLoop(/* isFollowed= */ false);
+        sendBehindBlockedEventLoop(_ -> {});
 
         assertThat(api.service.socketWaitNanos)
                 .singleElement()
@@ -214,9 +216,17 @@ class SlowClientTest extends AbstractApiTest {
     @Test
     @ExpectedToFail("K100: the kernel reports only when a connection's latest data arrived")
     void timeInTheSocketCountsAlthoughAnotherRequestHasJustArrived() throws IOException {
-        sendBehindBlockedEventLoop(/* isFollowed= */ true);
+        Stopwatch secondRequestAge = Stopwatch.createUnstarted();
+        sendBehindBlockedEventLoop(output -> {
+            secondRequestAge.start();
+            output.write((formatHeaders("/v1/score", JSON_REQUEST.length()) + JSON_REQUEST).getBytes(UTF_8));
+            // A loaded kernel may deliver the data after the write has returned.
+            Uninterruptibles.sleepUninterruptibly(BLOCK_DURATION.dividedBy(3));
+        });
 
-        assertThat(api.service.socketWaitNanos).first().matches(nanos -> nanos > BLOCK_DURATION.toNanos() * 9 / 10);
+        // A late event loop adds to the wait of both requests, so the bound is relative to the second.
+        assertThat(api.service.socketWaitNanos.remove())
+                .isGreaterThan(secondRequestAge.elapsed().toNanos() + BLOCK_DURATION.toNanos() * 2 / 3);
     }
 
     /** The event loop may be late, so the bound is the client's own time since its write, plus slack for the kernel's ticks. */
@@ -236,8 +246,8 @@ class SlowClientTest extends AbstractApiTest {
                 .isLessThan(System.nanoTime() - startNanos + BLOCK_DURATION.toNanos() / 3);
     }
 
-    /** Leaves a request in its socket for {@link #BLOCK_DURATION}. If it {@code isFollowed}, another one arrives at the end. */
-    private void sendBehindBlockedEventLoop(boolean isFollowed) throws IOException {
+    /** Leaves a request in its socket for {@link #BLOCK_DURATION}. Runs {@code finalAction} before it unblocks the event loop. */
+    private void sendBehindBlockedEventLoop(ThrowingConsumer<OutputStream> finalAction) throws IOException {
         CompletableFuture<Void> paused = new CompletableFuture<>();
         CompletableFuture<Void> resumed = new CompletableFuture<>();
         api.service.catalogReadListener = () -> {
@@ -254,9 +264,7 @@ class SlowClientTest extends AbstractApiTest {
             assertThat(paused).succeedsWithin(TIMEOUT);
             output.write(request);
             Uninterruptibles.sleepUninterruptibly(BLOCK_DURATION);
-            if (isFollowed) {
-                output.write(request);
-            }
+            finalAction.accept(output);
         } finally {
             resumed.complete(null);
         }

@@ -376,6 +376,8 @@ class RowCacheTest {
                     .result()
                     .join()
                     .getFirst();
+            // The store has a real clock, and a row that has already lost the group would be kept.
+            assertThat(read.row().hasGroup("unread")).isTrue();
             readFactory = _ -> read;
         }
         RequiredGroups required = new RequiredGroups(List.of(), List.of("a"), 0);

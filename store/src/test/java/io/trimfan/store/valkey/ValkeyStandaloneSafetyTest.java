@@ -551,10 +551,15 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     void replicaThatIsPromotedByARestartDoesNotWaitForItself() throws IOException {
         startReplica();
         writeRow(1);
+        // After its first synchronization, a replica has nothing on disk until it has rewritten its append-only file.
+        await().atMost(ValkeyServer.TIMEOUT)
+                .untilAsserted(() -> assertThat(replica.runCommand("INFO persistence"))
+                        .contains("aof_rewrite_in_progress:0", "aof_rewrite_scheduled:0"));
         primary.killProcess();
         replica.killProcess();
         replica.addArguments("--replicaof no one");
         replica.startProcess();
+        assertThat(replica.runCommand("EXISTS trimfan:candidate:1")).isEqualTo(":1");
         reopenStore(replica.getUri());
 
         assertThat(startWrite(2)).succeedsWithin(ValkeyServer.TIMEOUT);
