@@ -36,3 +36,12 @@ score among over a billion each.
 | Missing partitions, with the warm-up | 7,936, 6,537, 5,688 | 5,337, 5,524, 5,287 |
 
 The medians of p50 and of the root's CPU time rose by 4% and 2%, to just above the earlier range. Three runs do not tell that from noise.
+
+The same ran on commits 087c1288 and 24d9f9f7. All six runs passed with no wrong score. The host was busiest in the first run, which had the only incomplete response.
+
+| | 087c1288 | 24d9f9f7 |
+| --- | --- | --- |
+| p50, ms | 13.1, 11.6, 11.3 | 11.3, 11.6, 11.7 |
+| p99, ms | 31.7, 23.7, 24.7 | 24.9, 24.5, 25.0 |
+| Root CPU per request, ms | 8.32, 7.58, 7.39 | 7.44, 7.58, 7.62 |
+| Leaf CPU per request, ms | 25.1, 22.5, 22.3 | 22.3, 22.5, 22.9 |

@@ -6,4 +6,4 @@
 
 **Not fixed.** Nothing was tried. Delaying the reduced failover changes the timing that K326's fix needs, and excluding per result changes the response's single snapshot.
 
-**Test.** None of its own. Five simulations did not isolate it: with the small root cache that it needs, those that failed did so without the pause too. Only the tester's script shows it. K172's expected failure covers the exclusion from the whole response.
+**Test.** `ReuseScenarioTest.shortPauseInAnOutageFailsNoRowThatThePausedLeafHolds`, expected to fail. It compares two seeded runs that differ only in the pause. Five simulations that expected complete responses had failed without the pause too.

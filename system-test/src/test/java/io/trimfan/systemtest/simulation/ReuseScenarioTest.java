@@ -20,6 +20,7 @@ import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -338,6 +339,15 @@ class ReuseScenarioTest {
         }
     }
 
+    @Test
+    @ExpectedToFail("K330: a failover excludes the rows that its replica lacks while the first attempt is pending")
+    void shortPauseInAnOutageFailsNoRowThatThePausedLeafHolds() {
+        List<Integer> expectedCounts = countUnscoredInOutages(/* pauseMillis= */ 0);
+        fixture.close();
+
+        assertThat(countUnscoredInOutages(/* pauseMillis= */ 45)).isEqualTo(expectedCounts);
+    }
+
     /** The first fetch waits for the stalled shard, which leaves no time to start again once a leaf lacks one of its rows. */
     @ParameterizedTest
     @ValueSource(ints = {64, 96, 128})
@@ -426,6 +436,23 @@ class ReuseScenarioTest {
         CompletableFuture<Void> read = cluster.roots.get(rootIndex).engine().readLeafJournals(Duration.ofSeconds(1));
         cluster.events.advanceMillis(elapsedMillis);
         return read;
+    }
+
+    private List<Integer> countUnscoredInOutages(long pauseMillis) {
+        startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
+        List<Integer> unscoredCounts = new ArrayList<>();
+        for (int count = 0; count < 16; count++) {
+            cluster.store.available = true;
+            runCompleteTraffic(2000);
+            fixture.restartLeaf("p2-1");
+            cluster.events.advanceMillis(1000);
+            cluster.store.available = false;
+            cluster.getLeafProcess("p2-0").pauseMillis(pauseMillis);
+            ScoreResult result = scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST));
+            unscoredCounts.add(result.results().getFirst().unscored().size());
+            cluster.events.advanceMillis(1000);
+        }
+        return unscoredCounts;
     }
 
     private void restartPartition() {
