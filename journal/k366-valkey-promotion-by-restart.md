@@ -11,6 +11,7 @@ the list is dropped. A restart leaves none, and looks like a restart of the prim
 appear as `127.0.0.1:6379`, and a write that skips a real replica can be lost in the next failover. That is worse than one command after
 such a promotion.
 
-**Test.** `ValkeyStandaloneSafetyTest.replicaThatIsPromotedByARestartDoesNotWaitForItself`, expected to fail.
+**Test.** `ValkeyStandaloneSafetyTest.replicaThatIsPromotedByARestartDoesNotWaitForItself`, expected to fail. It waits for the
+replica's first rewrite of its append-only file: a Redis 7 replica that is killed earlier restarts empty, and so without the list.
 
 **Cost.** None.
