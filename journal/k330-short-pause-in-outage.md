@@ -6,4 +6,4 @@
 
 **Not fixed.** Nothing was tried. Delaying the reduced failover changes the timing that K326's fix needs, and excluding per result changes the response's single snapshot.
 
-**Test.** `ReuseScenarioTest.shortPauseInAnOutageFailsNoRowThatThePausedLeafHolds`, expected to fail. It compares two seeded runs that differ only in the pause. Five simulations that expected complete responses had failed without the pause too.
+**Test.** `ReuseScenarioTest.shortPauseInAnOutageFailsNoRowThatThePausedLeafHolds`, expected to fail. It compares two seeded runs that differ only in a pause at their last request, which then has 20 unscored candidates instead of 14. It passes if a failover excludes nothing while another attempt is pending. A first version paused in every outage, and failed only because its random draws diverged. Five simulations that expected complete responses had failed without the pause too.

@@ -20,7 +20,6 @@ import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -342,10 +341,11 @@ class ReuseScenarioTest {
     @Test
     @ExpectedToFail("K330: a failover excludes the rows that its replica lacks while the first attempt is pending")
     void shortPauseInAnOutageFailsNoRowThatThePausedLeafHolds() {
-        List<Integer> expectedCounts = countUnscoredInOutages(/* pauseMillis= */ 0);
+        int expectedCount = countUnscoredInLastOutage(/* pauseMillis= */ 0);
+        assertThat(expectedCount).isLessThan(CANDIDATES_PER_REQUEST);
         fixture.close();
 
-        assertThat(countUnscoredInOutages(/* pauseMillis= */ 45)).isEqualTo(expectedCounts);
+        assertThat(countUnscoredInLastOutage(/* pauseMillis= */ 45)).isEqualTo(expectedCount);
     }
 
     /** The first fetch waits for the stalled shard, which leaves no time to start again once a leaf lacks one of its rows. */
@@ -438,21 +438,25 @@ class ReuseScenarioTest {
         return read;
     }
 
-    private List<Integer> countUnscoredInOutages(long pauseMillis) {
+    /** The earlier outages have no pause, since it would change the later random draws. The sixth request goes to p2-0. */
+    private int countUnscoredInLastOutage(long pauseMillis) {
         startWarmCluster(SMALL_ROOT_CACHE_BYTES, LARGE_CACHE_BYTES);
-        List<Integer> unscoredCounts = new ArrayList<>();
-        for (int count = 0; count < 16; count++) {
+        int outageCount = 6;
+        int unscoredCount = 0;
+        for (int count = 1; count <= outageCount; count++) {
             cluster.store.available = true;
             runCompleteTraffic(2000);
             fixture.restartLeaf("p2-1");
             cluster.events.advanceMillis(1000);
             cluster.store.available = false;
-            cluster.getLeafProcess("p2-0").pauseMillis(pauseMillis);
+            if (count == outageCount) {
+                cluster.getLeafProcess("p2-0").pauseMillis(pauseMillis);
+            }
             ScoreResult result = scoreCandidates(fixture.drawCandidateIds(CANDIDATES_PER_REQUEST));
-            unscoredCounts.add(result.results().getFirst().unscored().size());
+            unscoredCount = result.results().getFirst().unscored().size();
             cluster.events.advanceMillis(1000);
         }
-        return unscoredCounts;
+        return unscoredCount;
     }
 
     private void restartPartition() {
