@@ -29,8 +29,13 @@ public final class CommitWitness implements AutoCloseable {
     private final Thread thread;
     private volatile Position reportedPosition = Position.NONE;
     private boolean isFailing;
+    private ServerState comparedState;
 
-    private CommitWitness(RegistrySession session, CommitTracker tracker, String storeName) {
+    /** Other processes may have recorded commits that this one has not seen, and that the server lacks after a change of this. */
+    private record ServerState(long generation, long epoch) {}
+
+    private CommitWitness(RegistrySession session, CommitTracker tracker, String storeName, ServerState comparedState) {
+        this.comparedState = comparedState;
         this.session = session;
         this.tracker = tracker;
         this.storeName = storeName;
@@ -46,9 +51,11 @@ public final class CommitWitness implements AutoCloseable {
 
     /** Uses the report of {@code storeName}, for a tracker that reaches that store under another host name. */
     public static CommitWitness start(RegistrySession session, CommitTracker tracker, String storeName) {
+        ServerState state = new ServerState(
+                tracker.getGeneration(), tracker.getLatestPosition().epoch());
         findRecordedPosition(session, storeName).ifPresent(tracker::requirePosition);
         tracker.enableSweeps();
-        return new CommitWitness(session, tracker, storeName);
+        return new CommitWitness(session, tracker, storeName, state);
     }
 
     /** Blocks. Throws if the registry cannot be read. */
@@ -74,9 +81,25 @@ public final class CommitWitness implements AutoCloseable {
         }
     }
 
+    /** Returns the latest position, after the server that has it was compared with the registry's report. */
+    private Position getComparedPosition() {
+        while (true) {
+            Position position = tracker.getLatestPosition();
+            ServerState state = new ServerState(tracker.getGeneration(), position.epoch());
+            if (state.equals(comparedState)) {
+                return position;
+            }
+            findRecordedPosition(session, storeName).ifPresent(tracker::requirePosition);
+            comparedState = state;
+        }
+    }
+
     private void reportPosition() {
-        Position position = tracker.getLatestPosition();
-        if (position.compareTo(reportedPosition) > 0 && session.isConnected()) {
+        if (!session.isConnected()) {
+            return;
+        }
+        Position position = getComparedPosition();
+        if (position.compareTo(reportedPosition) > 0) {
             // A power loss must not take the server back before the report.
             tracker.awaitDurability();
             CommitReports.Report report = new CommitReports.Report(position.epoch(), position.commitCount());

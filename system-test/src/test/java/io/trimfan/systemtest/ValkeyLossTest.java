@@ -1,13 +1,17 @@
 package io.trimfan.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.launcher.StoreSpec;
 import io.trimfan.node.Role;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.root.CommitWitness;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.backend.StoreScan;
+import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.valkey.ExternalValkey;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -153,6 +157,53 @@ class ValkeyLossTest {
                             .toString())
                     .contains("lacks acknowledged writes");
             cluster.runCommand("admin", "accept-store-restore");
+        }
+    }
+
+    @Test
+    void rootThatWasPausedDuringALoadNoticesItsLoss(@TempDir Path directory) throws IOException {
+        valkey = new ExternalValkey(directory);
+        cluster = TestCluster.start(
+                1, spec -> spec.replicaCount(1).featureStore(new StoreSpec.External(valkey.getUri())));
+        cluster.runCommand("catalog", "apply", cluster.writeFile("catalog.json", CATALOG));
+        cluster.runCommand("model", "publish", "click", "--version=1", cluster.writeFile("model.json", """
+                {"format":"linear","terms":[{"feature":"likes","weight":1}]}"""));
+        cluster.runCommand("model", "deploy", "click", "--version=1", "--partitions=p0");
+        assertThat(loadLikes(1).exitCode()).isZero();
+        awaitScore(1);
+        Path oldData = valkey.copyData();
+
+        cluster.getProcesses().pauseNode("r0");
+        assertThat(loadLikes(2).exitCode()).isZero();
+        valkey.restartWithData(oldData);
+        cluster.getProcesses().resumeNode("r0");
+
+        await().atMost(TestCluster.TIMEOUT).until(valkey::hasNoteOfLoss);
+    }
+
+    @Test
+    void targetOfACopyIsRecordedAndDoesNotHideLaterWritesOfItsSource(@TempDir Path directory) throws IOException {
+        valkey = new ExternalValkey(Files.createDirectory(directory.resolve("primary")));
+        cluster = TestCluster.start(
+                1, spec -> spec.replicaCount(1).featureStore(new StoreSpec.External(valkey.getUri())));
+        cluster.getProcesses().stopNode("r0");
+        cluster.runCommand("catalog", "apply", cluster.writeFile("catalog.json", CATALOG));
+        assertThat(loadLikes(1).exitCode()).isZero();
+        try (ExternalValkey spare = new ExternalValkey(Files.createDirectory(directory.resolve("spare")));
+                RegistryClient registry = cluster.connectRegistry()) {
+            cluster.runCommand(
+                    "features", "copy", "--from", valkey.getUri(), "--to", spare.getUri(), "--keep-source-writable");
+            assertThat(loadLikes(2).exitCode()).isZero();
+            valkey.restartWithData(spare.copyData());
+
+            assertSoftly(softly -> {
+                softly.assertThat(CommitWitness.findRecordedPosition(
+                                registry.getSession(), StoreUri.findTrackedStoreName(spare.getUri(), spare.getUri())))
+                        .isPresent();
+                softly.assertThat(cluster.tryCommand("features", "get", 1, "--scope=candidate")
+                                .toString())
+                        .contains("lacks acknowledged writes");
+            });
         }
     }
 

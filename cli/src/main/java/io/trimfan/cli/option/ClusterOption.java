@@ -100,9 +100,12 @@ public final class ClusterOption {
     public void startWitness(String storeUri, FeatureStore store, boolean allowsUnchecked, Closer closer) {
         CommitTracker tracker = store.findCommitTracker();
         String storeName = tracker == null ? null : findTrackedStoreName(storeUri);
-        if (tracker == null || storeName == null) {
-            return;
+        if (tracker != null && storeName != null) {
+            startWitness(tracker, storeName, allowsUnchecked, closer);
         }
+    }
+
+    private void startWitness(CommitTracker tracker, String storeName, boolean allowsUnchecked, Closer closer) {
         try {
             RegistryClient client = connectRegistry();
             var _ = closer.register(client::close);
@@ -115,13 +118,15 @@ public final class ClusterOption {
         }
     }
 
-    /** Records the latest commit of {@code storeUri} in the registry, if that is the cluster's Valkey or Redis server. */
+    /** Records the latest commit of {@code storeUri} in the registry, if that is a Valkey or Redis server, which the cluster may move to. */
     public void recordStoreInRegistry(String storeUri) {
-        if (findTrackedStoreName(storeUri) != null) {
+        if (isSelected() && StoreUri.findTrackedStoreName(storeUri, storeUri) != null) {
             try (FeatureStore store = FeatureStore.open(storeUri);
                     Closer closer = Closer.create()) {
-                startWitness(storeUri, store, /* allowsUnchecked= */ true, closer);
-                Objects.requireNonNull(store.findCommitTracker()).checkPollSucceeds();
+                CommitTracker tracker = Objects.requireNonNull(store.findCommitTracker());
+                String storeName = Objects.requireNonNullElse(findTrackedStoreName(storeUri), tracker.getStoreName());
+                startWitness(tracker, storeName, /* allowsUnchecked= */ true, closer);
+                tracker.checkPollSucceeds();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -26,6 +26,9 @@ public interface CommitTracker {
      */
     Position getLatestPosition();
 
+    /** Returns a number that changes whenever the server's rows may have been replaced, as by a restart. Never blocks. */
+    long getGeneration();
+
     /** Blocks until the server's disk has every position that {@link #getLatestPosition} has returned. */
     void awaitDurability();
 

@@ -30,7 +30,7 @@ final class CommitHistory {
 
     /**
      * @param lostEpoch the latest epoch of which the server lacks a commit, or 0
-     * @param floor changes when an operator accepts a restore
+     * @param floor changes when an operator accepts a restore, or an import ends
      * @param noteError why the server has no note of the loss, as at {@code maxmemory}
      */
     record Comparison(long lostEpoch, long floor, @Nullable String noteError) {}
@@ -42,6 +42,25 @@ final class CommitHistory {
     /** The registry's position, until a comparison finds no loss. Epochs seen before that may belong to a regressed server. */
     @GuardedBy("this")
     private @Nullable Position unverifiedPosition;
+
+    /** The latest epoch in which this process has acknowledged a commit. */
+    @GuardedBy("this")
+    private long acknowledgedEpoch;
+
+    /** The history's field with the epoch that a restore or copy began under this store name. */
+    private final String importField;
+
+    CommitHistory(String storeName) {
+        importField = "import@" + storeName;
+    }
+
+    /**
+     * Gives up the commits before {@code epoch}, but only for this store name. If the server's disk moves to another address,
+     * the store there may have taken writes since the import, in an epoch that began before it.
+     */
+    CompletionStage<Boolean> recordImport(ValkeyConnection connection, long epoch) {
+        return connection.getCommands().hset(ValkeyKeys.HISTORY, encodeText(importField), encodeText(epoch));
+    }
 
     /**
      * Counts a commit of everything that was sent on {@code connection}. A positive {@code lostEpoch} gives up the commits up
@@ -78,6 +97,18 @@ final class CommitHistory {
         if (commitCountsByEpoch.size() > MAX_EPOCH_COUNT) {
             commitCountsByEpoch.pollFirstEntry();
         }
+    }
+
+    synchronized void rememberAcknowledgedCommit(long epoch, long commitCount) {
+        acknowledgedEpoch = Math.max(acknowledgedEpoch, epoch);
+        rememberCommits(epoch, commitCount);
+    }
+
+    /** Polls before the comparison with {@code position} may have seen these in a regressed server, such as an unfinished restore. */
+    private synchronized void forgetLaterEpochs(Position position) {
+        commitCountsByEpoch
+                .tailMap(Math.max(position.epoch(), acknowledgedEpoch), false)
+                .clear();
     }
 
     synchronized void requirePosition(Position position) {
@@ -132,7 +163,7 @@ final class CommitHistory {
         Map<String, String> fields = new HashMap<>();
         awaitResult(commands.hgetall(ValkeyKeys.HISTORY))
                 .forEach((name, value) -> fields.put(new String(name, US_ASCII), new String(value, US_ASCII)));
-        long floor = parseField(fields, "floor");
+        long floor = Math.max(parseField(fields, "floor"), parseField(fields, importField));
         long lostEpoch = 0;
         String noteError = null;
         for (var required : requiredCounts.entrySet()) {
@@ -142,6 +173,9 @@ final class CommitHistory {
             }
         }
         if (lostEpoch != 0) {
+            if (comparedPosition != null && comparedPosition.epoch() == lostEpoch) {
+                forgetLaterEpochs(comparedPosition);
+            }
             return new Comparison(lostEpoch, floor, noteError);
         }
         markVerified(comparedPosition);

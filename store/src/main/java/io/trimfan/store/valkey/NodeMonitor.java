@@ -15,6 +15,7 @@ import io.trimfan.store.valkey.ValkeyConnector.Timeouts;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,9 +68,10 @@ final class NodeMonitor implements AutoCloseable {
     @GuardedBy("this")
     private CompletableFuture<Proof> nextProof = new CompletableFuture<>();
 
+    private final AtomicLong generation = new AtomicLong();
+
     // Only the polling thread accesses these.
     private @Nullable Lineage lineage;
-    private long generation;
     private long commandCount;
     private long addressCheckNanos = addressConfirmedNanos;
 
@@ -79,6 +81,11 @@ final class NodeMonitor implements AutoCloseable {
 
     void start() {
         Thread.ofVirtual().name("store-monitor").start(this::runPolls);
+    }
+
+    /** Returns the generation of the latest poll that has proven the server. */
+    long getGeneration() {
+        return generation.get();
     }
 
     Proof getLatestProof() {
@@ -237,10 +244,10 @@ final class NodeMonitor implements AutoCloseable {
                 new Lineage(info.getRunId(), info.getReplicationId(), comparison.floor(), info.getSwapStatistics());
         if (!currentLineage.equals(lineage) || info.getCommandCount() < commandCount) {
             lineage = currentLineage;
-            generation++;
+            generation.incrementAndGet();
         }
         commandCount = info.getCommandCount();
-        return new Proof(Status.PROVEN, "", info, generation, requestNanos);
+        return new Proof(Status.PROVEN, "", info, generation.get(), requestNanos);
     }
 
     /**

@@ -20,6 +20,11 @@ record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer, Atomi
         return node.getHistory().getLatestPosition();
     }
 
+    @Override
+    public long getGeneration() {
+        return node.getMonitor().getGeneration();
+    }
+
     /** Without {@code aof_directory}, the server syncs a commit before any reply shows it. */
     @Override
     public void awaitDurability() {
@@ -54,7 +59,9 @@ record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer, Atomi
     public void startNewHistory() {
         awaitResult(node.getMonitor().requestPoll()).checkProven();
         ValkeyConnection connection = awaitResult(node.getControlConnection());
-        awaitResult(CommitHistory.recordCommit(connection, awaitResult(connection.fetchInfo()), 0, /* lostEpoch= */ 1));
+        long epoch = awaitResult(CommitHistory.recordCommit(connection, awaitResult(connection.fetchInfo()), 0, 0))
+                .getFirst();
+        awaitResult(node.getHistory().recordImport(connection, epoch));
         awaitDurability();
     }
 

@@ -33,13 +33,14 @@ final class ValkeyNode implements AutoCloseable {
     private final ValkeyConnector connector;
     private final StoreUri.Valkey uri;
     private final ReadWindow readWindow = new ReadWindow();
-    private final CommitHistory history = new CommitHistory();
+    private final CommitHistory history;
     private final NodeMonitor monitor;
 
     private ValkeyNode(StoreUri.Valkey uri, ValkeyConnector connector) {
         this.connector = connector;
         address = uri.addresses().getFirst();
         this.uri = uri;
+        history = new CommitHistory(uri.getStoreName());
         controlConnection = new ReconnectingConnection(() -> connector.openConnection(address, Timeouts.READ));
         readConnection = new ReconnectingConnection(() -> connector.openConnection(address, Timeouts.READ));
         hedgeConnection = new ReconnectingConnection(() -> connector.openConnection(address, Timeouts.READ));

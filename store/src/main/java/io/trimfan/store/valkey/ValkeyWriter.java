@@ -139,6 +139,6 @@ record ValkeyWriter(
         if (replicaCount > 0) {
             server.awaitReply(CommitHistory.recordReplication(server.connection(), epoch, commitCount));
         }
-        node.getHistory().rememberCommits(epoch, commitCount);
+        node.getHistory().rememberAcknowledgedCommit(epoch, commitCount);
     }
 }

@@ -29,6 +29,11 @@ public final class ExternalValkey implements AutoCloseable {
         server.runOkCommand("CONFIG SET maxmemory 1");
     }
 
+    /** Whether a process has found that the server lacks writes. */
+    public boolean hasNoteOfLoss() throws IOException {
+        return server.runCommand("EXISTS trimfan:missing:v1").equals(":1");
+    }
+
     public void flushAll() throws IOException {
         server.runOkCommand("FLUSHALL");
     }

@@ -466,6 +466,25 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     }
 
     @Test
+    void epochOfAnUnfinishedRestoreDoesNotMakeTheIntactDiskRegressed() throws IOException {
+        long revision = writeRow(1);
+        Path intactData = primary.copyData();
+        var recordedPosition = requireNonNull(store.findCommitTracker()).getLatestPosition();
+        store.close();
+        store = null;
+        primary.runOkCommand("FLUSHALL");
+        reopenStore(primary.getUri());
+        writeRow(2);
+
+        reopenStore(primary.getUri());
+        requireNonNull(store.findCommitTracker()).requirePosition(recordedPosition);
+        assertRegressed(1);
+        primary.restartWithData(intactData);
+
+        waitForRevision(1, revision);
+    }
+
+    @Test
     void shardThatCatchesUpNeedsNoOperator() throws IOException {
         writeRow(1);
         Path oldData = primary.copyData();
