@@ -10,4 +10,4 @@
 
 **Cost.** None in formats or speed.
 
-**Not covered.** From the code: a root that saw the unfinished restore's epoch, and still runs when the intact disk returns, finds that disk regressed.
+A root that still ran when the intact disk returned found it regressed, which is [K425](k425-unfinished-restore-regresses-intact-disk.md).
