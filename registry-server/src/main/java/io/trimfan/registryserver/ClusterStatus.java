@@ -1,7 +1,5 @@
 package io.trimfan.registryserver;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.registry.storage.ClusterRecord;
@@ -16,7 +14,7 @@ import org.apache.zookeeper.server.DataTree;
  * The cluster and the registry epoch of one member's log. ZooKeeper's own epochs start again on empty disks, so they do
  * not order a lost disk and its successors.
  *
- * @param hasContent whether the log has a partition or a model, which a start on unmounted volumes does not create
+ * @param hasContent whether the log has a partition, a catalog or a model, other than those of an unfinished restore
  * @param committed whether the member has seen a quorum serve {@code cluster}, so that no election can discard it
  */
 record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean committed) {
@@ -30,12 +28,12 @@ record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean 
     static ClusterStatus readStatus(int id, DataTree tree) {
         try {
             ClusterRecord cluster = readRecord(tree, RegistryPaths.CLUSTER, ClusterRecord.class);
-            boolean hasContent =
-                    !tree.getChildren(RegistryPaths.MODELS, null, null).isEmpty()
-                            || !readRecord(tree, RegistryPaths.TOPOLOGY, Topology.class)
-                                    .partitions()
-                                    .isEmpty();
-            return new ClusterStatus(id, cluster, hasContent, false);
+            boolean hasContent = tree.getNode(RegistryPaths.CATALOG) != null
+                    || !tree.getChildren(RegistryPaths.MODELS, null, null).isEmpty()
+                    || !readRecord(tree, RegistryPaths.TOPOLOGY, Topology.class)
+                            .partitions()
+                            .isEmpty();
+            return new ClusterStatus(id, cluster, hasContent && tree.getNode(RegistryPaths.RESTORE) == null, false);
         } catch (NoNodeException | TrimfanException _) {
             return createEmpty(id);
         }
@@ -49,22 +47,25 @@ record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean 
         return !cluster.equals(NO_CLUSTER);
     }
 
-    /** Whether the cluster has begun an epoch without this log, or a quorum has the content of one other cluster. */
+    /** Whether {@code other} has another cluster, which could overwrite this log's content. Only an operator can choose. */
+    boolean conflictsWith(ClusterStatus other) {
+        return hasContent && other.hasCluster() && !hasSameCluster(other);
+    }
+
+    /**
+     * Whether this log can be given up: its cluster is unused beside one with content, or a quorum has a later epoch of it.
+     * One member's later epoch proves nothing, since it may have begun while the other disks were not mounted.
+     */
     boolean isSupersededBy(List<ClusterStatus> others, int memberCount) {
-        Multiset<String> otherClusterIds = HashMultiset.create();
-        for (ClusterStatus other : others) {
-            if (!hasCluster() || !other.committed) {
-                continue;
-            }
-            if (other.cluster.clusterId().equals(cluster.clusterId())) {
-                if (other.cluster.epoch() > cluster.epoch()) {
-                    return true;
-                }
-            } else if (other.hasContent) {
-                otherClusterIds.add(other.cluster.clusterId());
-            }
-        }
-        return otherClusterIds.entrySet().stream().anyMatch(entry -> entry.getCount() > memberCount / 2);
+        long laterCount = others.stream()
+                .filter(other -> other.committed && hasSameCluster(other) && other.cluster.epoch() > cluster.epoch())
+                .count();
+        return laterCount > memberCount / 2
+                || (!hasContent && others.stream().anyMatch(other -> other.conflictsWith(this)));
+    }
+
+    private boolean hasSameCluster(ClusterStatus other) {
+        return other.cluster.clusterId().equals(cluster.clusterId());
     }
 
     private static <T> T readRecord(DataTree tree, String path, Class<T> type) throws NoNodeException {

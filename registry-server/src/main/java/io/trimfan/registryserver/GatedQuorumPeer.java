@@ -1,7 +1,5 @@
 package io.trimfan.registryserver;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.registryserver.VotingGate.Decision;
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -53,6 +52,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     private volatile boolean mayVote;
     private volatile long backoffMillis;
     private List<Integer> loggedUnreachableIds = List.of();
+    private List<Integer> loggedConflictingIds = List.of();
 
     GatedQuorumPeer(RegistryOptions options, StatusExchange statusExchange, QuorumOverride override)
             throws SaslException {
@@ -171,17 +171,15 @@ final class GatedQuorumPeer extends QuorumPeer {
      * continues as an empty one.
      */
     private void archiveLog() {
-        Path archiveDirectory = options.dataDirectory().resolve("superseded");
+        Path archiveDirectory =
+                options.dataDirectory().resolve("superseded-" + Instant.now().toEpochMilli());
         LOGGER.warn(
-                "Moving the log of {} to {}, because other members have a later epoch or another cluster",
+                "Moving the log of {} to {}, because a quorum has a later epoch, or its cluster is unused",
                 clusterStatus.cluster(),
                 archiveDirectory);
         try {
             Path logDirectory = getTxnFactory().getSnapDir().toPath();
             getTxnFactory().close();
-            if (Files.exists(archiveDirectory)) {
-                MoreFiles.deleteRecursively(archiveDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
             Files.move(logDirectory, archiveDirectory);
             super.setTxnFactory(new SyncedSnapshotLog(options.dataDirectory()));
             super.setZKDatabase(new QuotaFreeDatabase(getTxnFactory()));
@@ -241,6 +239,9 @@ final class GatedQuorumPeer extends QuorumPeer {
             archiveLog();
             return Decision.WAIT;
         }
+        if (isBlockedByOtherCluster(reachable, clusters)) {
+            return Decision.WAIT;
+        }
         Decision decision =
                 VotingGate.makeDecision(self, reachable, options.members().size());
         if (decision == Decision.WAIT && !unreachableIds.isEmpty() && !unreachableIds.equals(loggedUnreachableIds)) {
@@ -251,6 +252,30 @@ final class GatedQuorumPeer extends QuorumPeer {
                     unreachableIds);
         }
         return decision;
+    }
+
+    /** A member of another cluster may lead or win the election, unless this member's own cluster has a leader. */
+    private boolean isBlockedByOtherCluster(List<MemberStatus> reachable, List<ClusterStatus> clusters) {
+        List<Integer> conflictingIds = clusters.stream()
+                .filter(clusterStatus::conflictsWith)
+                .map(ClusterStatus::id)
+                .toList();
+        List<Integer> servingIds = reachable.stream()
+                .filter(MemberStatus::serving)
+                .map(MemberStatus::id)
+                .toList();
+        if (conflictingIds.isEmpty() || (!servingIds.isEmpty() && Collections.disjoint(servingIds, conflictingIds))) {
+            return false;
+        }
+        if (!conflictingIds.equals(loggedConflictingIds)) {
+            loggedConflictingIds = conflictingIds;
+            LOGGER.warn(
+                    "Not joining: this member has cluster {}, and members {} have another. Restart the members that have"
+                            + " the wrong cluster with their own volumes, or with empty data directories",
+                    clusterStatus.cluster().clusterId(),
+                    conflictingIds);
+        }
+        return true;
     }
 
     /** Returns null after {@link #ELECTION_TIMEOUT}, when the gate's decision may be out of date. */

@@ -11,28 +11,35 @@ class ClusterStatusTest {
     private static final ClusterStatus OWN = createStatus("a", 10);
 
     @Test
-    void laterEpochSupersedesALogOnlyOnceItIsCommitted() {
+    void laterEpochSupersedesALogOnlyOnceAQuorumHasCommittedIt() {
         ClusterStatus later = createStatus("a", 11);
-        assertThat(OWN.isSupersededBy(List.of(later), 3)).isTrue();
-        assertThat(OWN.isSupersededBy(List.of(later.withCommitted(false)), 3)).isFalse();
-        assertThat(OWN.isSupersededBy(List.of(OWN, createStatus("a", 9)), 3)).isFalse();
+        assertThat(OWN.isSupersededBy(List.of(later, later), 3)).isTrue();
+        assertThat(OWN.isSupersededBy(List.of(later, later), 5)).isFalse();
+        assertThat(OWN.isSupersededBy(List.of(later, later.withCommitted(false)), 3))
+                .isFalse();
+        assertThat(OWN.isSupersededBy(List.of(later, OWN), 3)).isFalse();
     }
 
     @Test
-    void otherClusterSupersedesALogOnlyWithContentOnAQuorum() {
+    void otherClusterConflictsWithContentAndNeverSupersedesIt() {
         ClusterStatus other = createStatus("b", 20);
-        ClusterStatus withoutContent = new ClusterStatus(1, other.cluster(), false, true);
-        assertThat(OWN.isSupersededBy(List.of(other, other), 3)).isTrue();
-        assertThat(OWN.isSupersededBy(List.of(other, other), 5)).isFalse();
-        assertThat(OWN.isSupersededBy(List.of(other, createStatus("c", 20)), 3)).isFalse();
-        assertThat(OWN.isSupersededBy(List.of(withoutContent, withoutContent), 3))
-                .isFalse();
+        assertThat(OWN.isSupersededBy(List.of(other, other), 3)).isFalse();
+        assertThat(OWN.conflictsWith(other)).isTrue();
+        assertThat(OWN.conflictsWith(createStatus("a", 20))).isFalse();
+        assertThat(OWN.conflictsWith(ClusterStatus.createEmpty(2))).isFalse();
     }
 
     @Test
     void emptyLogIsNotSuperseded() {
         assertThat(ClusterStatus.readStatus(1, new DataTree()).isSupersededBy(List.of(OWN, OWN), 3))
                 .isFalse();
+    }
+
+    @Test
+    void unusedClusterIsSupersededByAnyOtherWithContent() {
+        ClusterStatus unused = new ClusterStatus(1, new ClusterRecord("b", 20), false, true);
+        assertThat(unused.isSupersededBy(List.of(OWN.withCommitted(false)), 3)).isTrue();
+        assertThat(unused.isSupersededBy(List.of(createStatus("b", 20)), 3)).isFalse();
     }
 
     private static ClusterStatus createStatus(String clusterId, long epoch) {

@@ -38,11 +38,7 @@ class ReturningRegistryDiskTest {
         startAllMembers();
         cluster.runCommand("partition", "add", "before-loss");
         cluster.runCommand("admin", "backup", getBackupFile());
-        // Each start raises ZooKeeper's epoch.
-        for (int count = 0; count < 3; count++) {
-            MEMBERS.forEach(processes::killNode);
-            startAllMembers();
-        }
+        restartAllMembers(3);
         MEMBERS.forEach(processes::killNode);
         for (String member : MEMBERS) {
             Files.move(processes.getDataDirectory(member), getSavedDirectory(member));
@@ -54,9 +50,11 @@ class ReturningRegistryDiskTest {
         cluster.close();
     }
 
-    @Test
-    void startWithEmptyDirectoriesDoesNotReplaceIntactDisks() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6})
+    void startWithEmptyDirectoriesDoesNotReplaceIntactDisks(int restartCount) throws IOException {
         startAllMembers();
+        restartAllMembers(restartCount);
 
         restartWithEarlierDisks(MEMBERS.subList(0, 2));
 
@@ -67,26 +65,32 @@ class ReturningRegistryDiskTest {
     void lostDiskThatReturnsDoesNotReplaceLaterChanges() throws IOException {
         startAllMembers();
         cluster.runCommand("partition", "add", "after-loss");
-        waitUntilClusterIsRecorded();
 
-        restartWithEarlierDisks(MEMBERS.subList(0, 1));
+        restoreEarlierDisks(MEMBERS.subList(0, 1));
+        MEMBERS.forEach(processes::launchNode);
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> Files.readString(processes.getLogFile(MEMBERS.getFirst()))
+                        .contains("Not joining"));
+        processes.killNode(MEMBERS.getFirst());
+        MoreFiles.deleteRecursively(
+                processes.getDataDirectory(MEMBERS.getFirst()), RecursiveDeleteOption.ALLOW_INSECURE);
+        processes.launchNode(MEMBERS.getFirst());
+        MEMBERS.forEach(processes::waitUntilReady);
 
         assertThat(listPartitions()).containsExactly("after-loss");
-        assertThat(processes.getDataDirectory(MEMBERS.getFirst()).resolve("superseded"))
-                .isNotEmptyDirectory();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void lostDisksThatReturnDoNotReplaceARestoredRegistry(int diskCount) throws IOException {
+    @Test
+    void lostDiskThatReturnsDoesNotReplaceARestoredRegistry() throws IOException {
         startAllMembers();
         cluster.runCommand("admin", "restore", getBackupFile());
         cluster.runCommand("partition", "add", "after-loss");
         waitUntilClusterIsRecorded();
 
-        restartWithEarlierDisks(MEMBERS.subList(0, diskCount));
+        restartWithEarlierDisks(MEMBERS.subList(0, 1));
 
         assertThat(listPartitions()).contains("before-loss", "after-loss");
+        assertThat(processes.getDataDirectory(MEMBERS.getFirst())).isDirectoryContaining("glob:**superseded-*");
     }
 
     /** Members poll for their cluster, and may not be killed before they have seen it. */
@@ -110,16 +114,28 @@ class ReturningRegistryDiskTest {
     }
 
     private void restartWithEarlierDisks(List<String> members) throws IOException {
+        restoreEarlierDisks(members);
+        startAllMembers();
+    }
+
+    private void restoreEarlierDisks(List<String> members) throws IOException {
         MEMBERS.forEach(processes::killNode);
         for (String member : members) {
             MoreFiles.deleteRecursively(processes.getDataDirectory(member), RecursiveDeleteOption.ALLOW_INSECURE);
             Files.move(getSavedDirectory(member), processes.getDataDirectory(member));
         }
-        startAllMembers();
     }
 
     private Path getSavedDirectory(String member) {
         return processes.getDataDirectory(member).resolveSibling(member + "-saved");
+    }
+
+    /** Each start raises ZooKeeper's epoch. */
+    private void restartAllMembers(int restartCount) {
+        for (int count = 0; count < restartCount; count++) {
+            MEMBERS.forEach(processes::killNode);
+            startAllMembers();
+        }
     }
 
     private void startAllMembers() {

@@ -20,7 +20,7 @@ public final class RegistryPaths {
     public static final String BLOBS = BASE + "/blobs";
 
     /** Exists while a restore is unfinished. */
-    static final String RESTORE = BASE + "/restore";
+    public static final String RESTORE = BASE + "/restore";
 
     /** Persistent. The name of each child is a whole {@link LeafEndpoint}, so one read lists every leaf. */
     public static final String ENDPOINTS = BASE + "/endpoints";
