@@ -21,17 +21,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition that a response must account for.
  *
- * @param hasModel whether the topology assigns the partition a model
+ * @param assignedModel the model that the topology assigns the partition
  * @param requiredModel the model that the caller asked for by name, which a leaf that still runs another cannot answer
  * @param canary null unless the partition's model has a canary
  */
 record PartitionTarget(
         String partition,
-        boolean hasModel,
+        @Nullable String assignedModel,
         @Nullable String requiredModel,
         @Nullable CanaryAssignment canary) {
-    PartitionTarget(String partition, boolean hasModel, @Nullable String requiredModel) {
-        this(partition, hasModel, requiredModel, null);
+    PartitionTarget(String partition, @Nullable String assignedModel, @Nullable String requiredModel) {
+        this(partition, assignedModel, requiredModel, null);
+    }
+
+    boolean hasModel() {
+        return assignedModel != null;
     }
 
     /** Returns {@code targets} with the assignment of each partition's model, if it has one. */
@@ -43,7 +47,7 @@ record PartitionTarget(
         return targets.stream()
                 .map(target -> new PartitionTarget(
                         target.partition,
-                        target.hasModel,
+                        target.assignedModel,
                         target.requiredModel,
                         assignments.get(topology.findModel(target.partition))))
                 .toList();
@@ -57,7 +61,7 @@ record PartitionTarget(
                 : connection.getDefaultVersion();
     }
 
-    /** If no replica that {@code filter} accepts has loaded the user's version, the active version's scores are better than none. */
+    /** Prefers a replica with the user's version, then one with the assigned model. Any other's scores are better than none. */
     @Nullable
     LeafConnection selectConnection(
             ReplicaSet replicas,
@@ -68,6 +72,9 @@ record PartitionTarget(
         LeafConnection connection = getUserVersion() == null
                 ? null
                 : replicas.selectConnection(filter.and(this::hasUserVersion), avoidedLeafIds, seed, nowNanos);
+        if (connection == null) {
+            connection = replicas.selectConnection(filter.and(this::hasAssignedModel), avoidedLeafIds, seed, nowNanos);
+        }
         return connection != null ? connection : replicas.selectConnection(filter, avoidedLeafIds, seed, nowNanos);
     }
 
@@ -81,8 +88,13 @@ record PartitionTarget(
 
     boolean hasUserVersion(LeafConnection connection) {
         String userVersion = getUserVersion();
-        return userVersion == null
-                || userVersion.equals(selectVersion(connection).version());
+        return hasAssignedModel(connection)
+                && (userVersion == null
+                        || userVersion.equals(selectVersion(connection).version()));
+    }
+
+    private boolean hasAssignedModel(LeafConnection connection) {
+        return connection.getDefaultVersion().model().equals(assignedModel);
     }
 
     @Nullable
@@ -125,11 +137,11 @@ record PartitionTarget(
                 throw invalidArgument(
                         "partition '%.100s' does not exist; the partitions are %s", partition, topology.partitions());
             }
-            targets.put(partition, new PartitionTarget(partition, topology.findModel(partition) != null, null));
+            targets.put(partition, new PartitionTarget(partition, topology.findModel(partition), null));
         }
         for (String model : query.models()) {
             getPartitions(model, topology)
-                    .forEach(partition -> targets.putIfAbsent(partition, new PartitionTarget(partition, true, model)));
+                    .forEach(partition -> targets.putIfAbsent(partition, new PartitionTarget(partition, model, model)));
         }
         if (!targets.isEmpty()) {
             return List.copyOf(targets.values());
@@ -139,7 +151,7 @@ record PartitionTarget(
         }
         return topology.partitions().stream()
                 .filter(partition -> topology.findModel(partition) != null)
-                .map(partition -> new PartitionTarget(partition, true, null))
+                .map(partition -> new PartitionTarget(partition, topology.findModel(partition), null))
                 .toList();
     }
 }

@@ -499,4 +499,18 @@ class FaultScenarioTest {
         assertThat(engine.isCatalogRecent()).isFalse();
         assertThat(engine.findFeature("quality")).isNotNull();
     }
+
+    @Test
+    void replicaWithTheAssignedModelAnswersInsteadOfOneThatCannotLoadIt() {
+        cluster.getLeafProcess("p1-1").registryReachable = false;
+        cluster.registry.assignModel("share", List.of("p1"));
+        cluster.events.advanceMillis(8000);
+
+        assertThat(cluster.runTraffic(1000))
+                .isNotEmpty()
+                .flatExtracting(ScoreResult::results)
+                .filteredOn(result -> result.partition().equals("p1"))
+                .extracting(PartitionResult::model)
+                .containsOnly("share");
+    }
 }
