@@ -55,6 +55,9 @@ class ReleaseArchiveTest {
             assertThat(runScript("TRIMFAN_PORT=many bin/trimfan " + role).stderr())
                     .contains("'many' is not an int");
         }
+        assertThat(runScript("LC_ALL=C bin/trimfan root --port $'M\\xc3\\xbcnchen'")
+                        .stderr())
+                .contains("'München' is not an int");
         for (String settings : List.of(
                 "cache_megabytes: 2_048",
                 "cache_megabytes: '2048'",
