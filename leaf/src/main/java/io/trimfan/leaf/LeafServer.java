@@ -68,9 +68,7 @@ public final class LeafServer implements AutoCloseable {
                 createdManager.complete(
                         new ModelManager(identity, eventLoops.getSchedulers().getFirst(), this::loadModel));
             }
-            createdManager
-                    .join()
-                    .updateDesiredState(DesiredState.of(state.topology(), state.deployments(), options.partition()));
+            createdManager.join().updateDesiredState(DesiredState.of(state, options.partition()));
         });
         if (node.warmUp() && options.expectsRowReuse()) {
             rows.commitInitialMemory();
@@ -124,9 +122,11 @@ public final class LeafServer implements AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> {
                     memory.checkAllocation(registry.estimateFetchBytes(name.model(), name.version()));
+                    String digest =
+                            registry.fetchManifest(name.model(), name.version()).computeDigest();
                     ModelArtifact artifact = registry.fetchArtifact(name.model(), name.version());
                     memory.checkImport(artifact);
-                    LoadedModel model = LoadedModel.importArtifact(artifact);
+                    LoadedModel model = LoadedModel.importArtifact(artifact, digest);
                     SignatureCodec.encodeSignature(model.getSignature());
                     if (node.warmUp()) {
                         warmUpModel(model);

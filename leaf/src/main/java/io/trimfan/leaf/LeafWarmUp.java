@@ -73,7 +73,7 @@ final class LeafWarmUp implements LinkListener {
     private static final String MODEL = """
             {"format": "linear", "bias": 0, "terms": [{"feature": "x", "weight": 1}]}""";
     static final LoadedModel MINIMAL_MODEL =
-            LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE));
+            LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE), null);
 
     private final LoadedModel model;
 

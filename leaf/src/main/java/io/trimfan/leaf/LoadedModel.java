@@ -19,6 +19,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A model version that is ready to score. Thread-safe: each thread gets its own scorer and scratch memory. */
 public final class LoadedModel {
@@ -28,6 +29,7 @@ public final class LoadedModel {
     private static final AtomicInteger lastVersionId = new AtomicInteger(Message.ANY_VERSION);
 
     private final ModelVersion name;
+    private final @Nullable String digest;
     private final UnseenStringCounter stringCounter;
     private final Announcement announcement;
     private final Signature signature;
@@ -36,7 +38,13 @@ public final class LoadedModel {
     private final Map<Thread, ThreadScorer> scorers = new ConcurrentHashMap<>();
 
     public LoadedModel(ModelVersion name, Model model) {
+        this(name, model, null);
+    }
+
+    /** {@code digest} is that of the version's manifest, or null for a model that is not from the registry. */
+    public LoadedModel(ModelVersion name, Model model, @Nullable String digest) {
         this.name = name;
+        this.digest = digest;
         signature = model.getSignature();
         announcement = new Announcement(lastVersionId.incrementAndGet(), name.model(), name.version(), signature);
         compiledModel = CompiledModel.compile(model);
@@ -44,7 +52,7 @@ public final class LoadedModel {
     }
 
     /** Imports {@code artifact}, and derives its signature again rather than trusting the published one. */
-    static LoadedModel importArtifact(ModelArtifact artifact) {
+    static LoadedModel importArtifact(ModelArtifact artifact, @Nullable String digest) {
         Model model = ModelImporter.importModel(
                 artifact.content(), Catalog.of(artifact.signature().getFeatures()), artifact.importOptions());
         if (!model.getSignature().equals(artifact.signature())) {
@@ -54,11 +62,15 @@ public final class LoadedModel {
                     model.getSignature(),
                     artifact.signature());
         }
-        return new LoadedModel(new ModelVersion(artifact.model(), artifact.version()), model);
+        return new LoadedModel(new ModelVersion(artifact.model(), artifact.version()), model, digest);
     }
 
     public ModelVersion getName() {
         return name;
+    }
+
+    boolean hasDigest(@Nullable String expectedDigest) {
+        return digest != null && digest.equals(expectedDigest);
     }
 
     public Announcement getAnnouncement() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +61,7 @@ public final class ModelManager {
     private final RegistryRecords records = new RegistryRecords();
     private @Nullable LoadedModel activeModel;
     private long epoch;
+    private Map<ModelVersion, String> digests = Map.of();
     private long releaseCount;
     private boolean withdrawn;
     private volatile ServingState state =
@@ -109,6 +112,7 @@ public final class ModelManager {
             retainVersions(List.of());
             activateModel(null);
         } else if (deployment != null) {
+            discardChangedVersions(deployment, desiredState.digests());
             followDeployment(deployment);
         }
         LoadedModel standbyModel = findStandbyModel(deployment);
@@ -120,7 +124,7 @@ public final class ModelManager {
                 desiredState,
                 activeModel,
                 standbyModel,
-                List.copyOf(drainingModels),
+                drainingModels.stream().filter(model -> !hasReusedName(model)).toList(),
                 loadedModels.keySet().stream().map(ModelVersion::version).toList(),
                 loadErrors.isEmpty()
                         ? null
@@ -140,13 +144,46 @@ public final class ModelManager {
                 .orElse(null);
     }
 
-    private void followDeployment(Deployment deployment) {
-        if (deployment.revision().epoch() != epoch) {
-            // A registry that lost changes may have given a version's name to another artifact.
-            epoch = deployment.revision().epoch();
-            loadedModels.clear();
+    /**
+     * A registry that lost changes may have given a version's name to another artifact. A version without a digest is loaded again
+     * in a new epoch, and serves until then if it is active.
+     */
+    private void discardChangedVersions(Deployment deployment, Map<String, String> digestByVersion) {
+        Map<ModelVersion, String> newDigests = digestByVersion.entrySet().stream()
+                .collect(toMap(entry -> new ModelVersion(deployment.model(), entry.getKey()), Map.Entry::getValue));
+        boolean isNewEpoch = deployment.revision().epoch() != epoch;
+        if (!isNewEpoch && newDigests.equals(digests)) {
+            // A version that was loaded since the last comparison is the registry's, even if a peer's digest is stale.
+            return;
+        }
+        epoch = deployment.revision().epoch();
+        digests = newDigests;
+        boolean released = loadedModels
+                .values()
+                .removeIf(model -> isNewEpoch ? !model.hasDigest(digests.get(model.getName())) : hasReusedName(model));
+        if (released || isNewEpoch) {
             releaseCount++;
         }
+        if (activeModel != null && hasReusedName(activeModel)) {
+            activateModel(findLatestStableModel(deployment));
+        }
+    }
+
+    private boolean hasReusedName(LoadedModel model) {
+        String digest = digests.get(model.getName());
+        return digest != null && !model.hasDigest(digest);
+    }
+
+    /** Returns the stable version if it is loaded, or else the latest rollback target that is. */
+    private @Nullable LoadedModel findLatestStableModel(Deployment deployment) {
+        return Stream.concat(Stream.of(deployment.stableVersion()), deployment.previousVersions().stream())
+                .map(version -> loadedModels.get(new ModelVersion(deployment.model(), version)))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void followDeployment(Deployment deployment) {
         ModelVersion selected = new ModelVersion(deployment.model(), deployment.selectVersion(identity.leafId()));
         String canaryVersion = deployment.findUserCanaryVersion();
         String standbyVersion =

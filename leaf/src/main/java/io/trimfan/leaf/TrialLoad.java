@@ -59,7 +59,7 @@ final class TrialLoad {
                         .build());
         ModelArtifact artifact = Json.MAPPER.readValue(System.in, ModelArtifact.class);
         try {
-            LoadedModel model = LoadedModel.importArtifact(artifact);
+            LoadedModel model = LoadedModel.importArtifact(artifact, null);
             var _ = Stream.generate(model::createScorer)
                     .limit(Integer.parseInt(arguments[0]))
                     .toList();

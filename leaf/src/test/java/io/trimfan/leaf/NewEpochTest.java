@@ -13,10 +13,10 @@ import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.ManualScheduler;
 import io.trimfan.transport.Message.DesiredState;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new epoch, in which a version's name may have other content. Version 1 is the target of a rollback from version 2. */
 class NewEpochTest {
@@ -37,19 +37,28 @@ class NewEpochTest {
     }
 
     @Test
-    @ExpectedToFail("K224: a leaf drops its rollback target in a new epoch, since a deployment has no digests")
-    void leafWithoutTheRegistryRollsBackAndLoadsTheVersionAgainLater() {
+    void leafWithoutTheRegistryRollsBackToAnUnchangedVersion() {
         registry = createFailingRegistry(Code.UNAVAILABLE);
-        rollBackInNewEpoch();
-        assertThat(models.getState().activeModel().getName().version()).isEqualTo("1");
+        LoadedModel activeModel = models.getState().activeModel();
+
+        followDigests(deployment.withEpoch(2), "likes", "likes");
+        assertThat(models.getState().activeModel()).isSameAs(activeModel);
+
+        followDigests(deployment.withEpoch(2).deployVersion("1", CHANGE), "likes", "likes");
+        assertActiveVersion("1", "likes");
+        assertThat(models.getState().error()).isNull();
+    }
+
+    @Test
+    void changedRollbackTargetIsNotUsedUntilItIsLoadedAgain() {
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+        followDigests(deployment.withEpoch(2).deployVersion("1", CHANGE), "views", "likes");
+        assertActiveVersion("2", "likes");
 
         registry = createRegistry("views");
         scheduler.advanceToMillis(30_000);
 
-        assertThat(models.getState().activeModel().getName().version()).isEqualTo("1");
-        assertThat(models.getState().activeModel().getSignature().getFeatures())
-                .extracting(Feature::name)
-                .containsExactly("views");
+        assertActiveVersion("1", "views");
         assertThat(models.getState().error()).isNull();
     }
 
@@ -99,14 +108,71 @@ class NewEpochTest {
     }
 
     @Test
-    @ExpectedToFail("K325: a leaf serves its active version until it has loaded the one of that name in the new epoch")
     void lostActiveVersionIsNotServedUnderItsReusedName() {
         registry = createFailingRegistry(Code.UNAVAILABLE);
 
-        // Version 2 was lost, and another file was deployed under its name.
-        followDeployment(Deployment.of("click", "1", 2, CHANGE).deployVersion("2", CHANGE), 30_000);
+        // Both versions were lost, and other files were deployed under their names.
+        followDigests(deployment.withEpoch(2), "views", "views");
 
         assertThat(models.getState().activeModel()).isNull();
+        assertThat(models.getState().standbyModel()).isNull();
+        assertThat(models.getState().drainingModels()).isEmpty();
+
+        registry = createRegistry("views");
+        scheduler.advanceToMillis(30_000);
+        assertActiveVersion("2", "views");
+    }
+
+    @Test
+    void unchangedRollbackTargetReplacesALostActiveVersion() {
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+
+        followDigests(deployment.withEpoch(2), "likes", "views");
+
+        assertActiveVersion("1", "likes");
+        assertThat(models.getState().drainingModels()).isEmpty();
+        assertThat(models.getState().error()).contains("no artifact");
+    }
+
+    @Test
+    void activeVersionServesUntilADigestContradictsIt() {
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+        followDeployment(deployment.withEpoch(2), 1000);
+        assertActiveVersion("2", "likes");
+
+        followDigests(deployment.withEpoch(2), "likes", "views");
+
+        assertThat(models.getState().activeModel()).isNull();
+    }
+
+    @Test
+    void reusedNameIsDetectedWithinAnEpoch() {
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+
+        followDigests(deployment.changeThresholds(Map.of("error_rate", 0.5)), "likes", "views");
+
+        assertActiveVersion("1", "likes");
+    }
+
+    @Test
+    void versionFromTheRegistryServesDespiteAStaleDigest() {
+        followDigests(deployment.withEpoch(2), "views", "views");
+        scheduler.advanceToMillis(30_000);
+
+        assertActiveVersion("2", "likes");
+    }
+
+    /** Passes on {@code next} with the digests of versions 1 and 2, without advancing the clock. */
+    private void followDigests(Deployment next, String firstDigest, String secondDigest) {
+        models.updateDesiredState(new DesiredState(TOPOLOGY, next, Map.of("1", firstDigest, "2", secondDigest)));
+        scheduler.advanceToMillis(1000);
+    }
+
+    private void assertActiveVersion(String version, String featureName) {
+        assertThat(models.getState().activeModel().getName().version()).isEqualTo(version);
+        assertThat(models.getState().activeModel().getSignature().getFeatures())
+                .extracting(Feature::name)
+                .containsExactly(featureName);
     }
 
     private void followDeployment(Deployment next, long untilMillis) {

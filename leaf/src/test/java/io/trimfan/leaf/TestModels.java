@@ -10,7 +10,7 @@ import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.importer.ModelImporter;
 import java.util.List;
 
-/** Versions of the model {@code click}, each of which multiplies one feature by a weight. */
+/** Versions of the model {@code click}, each of which multiplies one feature by a weight. The digest is that feature's name. */
 final class TestModels {
     static final Catalog CATALOG = Catalog.of(List.of(
             Feature.of("likes", Scope.CANDIDATE, ValueType.INT32),
@@ -22,6 +22,8 @@ final class TestModels {
         String json = """
                 {"format": "linear", "bias": 0, "terms": [{"feature": "%s", "weight": %d}]}""".formatted(featureName, weight);
         return new LoadedModel(
-                new ModelVersion("click", version), ModelImporter.importModel(json.getBytes(UTF_8), CATALOG));
+                new ModelVersion("click", version),
+                ModelImporter.importModel(json.getBytes(UTF_8), CATALOG),
+                featureName);
     }
 }

@@ -2,6 +2,7 @@ package io.trimfan.registry;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Maps;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterWatcher implements Watcher, AutoCloseable {
     private record Endpoints(List<LeafEndpoint> leaves) {}
+
+    private record DeploymentWithDigests(Deployment deployment, Map<String, String> digests) {}
 
     private record SeenRecord(Revision revision, Object content) {}
 
@@ -150,31 +153,31 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
                 RegistryPaths.CLUSTER, _ -> reader.getCluster().clusterId());
         checkClusterId(znodes, clusterId);
         Topology topology = getValue(RegistryPaths.TOPOLOGY, Topology.class, reader::getTopology);
-        Map<String, Deployment> deployments = new HashMap<>();
+        Map<String, DeploymentWithDigests> records = new HashMap<>();
         topology.modelByPartition().forEach((assignedPartition, model) -> {
             if (partition == null || partition.equals(assignedPartition)) {
                 String path = RegistryPaths.toDeploymentPath(model);
-                deployments.put(
-                        model,
-                        getValue(
-                                path,
-                                Deployment.class,
-                                () -> reader.getDeployment(model).withoutHistory()));
+                records.put(model, getValue(path, DeploymentWithDigests.class, () -> {
+                    Deployment deployment = reader.getDeployment(model).withoutHistory();
+                    return new DeploymentWithDigests(deployment, reader.readDigests(deployment));
+                }));
             }
         });
         checkRevision(znodes, clusterId, RegistryPaths.TOPOLOGY, new SeenRecord(topology.revision(), topology));
-        deployments.forEach((model, deployment) -> checkRevision(
+        records.forEach((model, record) -> checkRevision(
                 znodes,
                 clusterId,
                 RegistryPaths.toDeploymentPath(model),
-                new SeenRecord(deployment.revision(), deployment)));
+                new SeenRecord(record.deployment().revision(), record)));
+        Map<String, Deployment> deployments = Maps.transformValues(records, DeploymentWithDigests::deployment);
+        Map<String, Map<String, String>> digests = Maps.transformValues(records, DeploymentWithDigests::digests);
         if (partition != null) {
-            return new ClusterState(clusterId, Catalog.EMPTY, topology, deployments, List.of());
+            return new ClusterState(clusterId, Catalog.EMPTY, topology, deployments, List.of(), digests);
         }
         Catalog catalog = getValue(RegistryPaths.CATALOG, Catalog.class, reader::getCatalog);
         Endpoints endpoints =
                 getValue(RegistryPaths.ENDPOINTS, Endpoints.class, () -> new Endpoints(reader.listEndpoints()));
-        return new ClusterState(clusterId, catalog, topology, deployments, endpoints.leaves());
+        return new ClusterState(clusterId, catalog, topology, deployments, endpoints.leaves(), digests);
     }
 
     /**

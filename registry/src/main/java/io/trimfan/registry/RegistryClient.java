@@ -69,12 +69,17 @@ public final class RegistryClient implements AutoCloseable {
         });
     }
 
-    /** Returns an upper bound on the heap that {@link #fetchArtifact} needs for its buffers and its result. */
-    public long estimateFetchBytes(String model, String version) {
-        ModelManifest manifest = session.runOperation(znodes -> {
+    /** Blocks until the manifest is read. */
+    public ModelManifest fetchManifest(String model, String version) {
+        return session.runOperation(znodes -> {
             znodes.syncWithLeader();
             return new RecordReader(znodes).getManifest(model, version);
         });
+    }
+
+    /** Returns an upper bound on the heap that {@link #fetchArtifact} needs for its buffers and its result. */
+    public long estimateFetchBytes(String model, String version) {
+        ModelManifest manifest = fetchManifest(model, version);
         return BlobStore.getStoredSize(manifest.requireBlobs().content().id()) + 2L * manifest.size();
     }
 

@@ -1,8 +1,13 @@
 package io.trimfan.transport;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedMap;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.DeploymentVersion1;
 import io.trimfan.core.deployment.Topology;
@@ -16,7 +21,7 @@ public sealed interface Message {
     /** The oldest protocol version that this release speaks. */
     int MIN_PROTOCOL_VERSION = 1;
 
-    int MAX_PROTOCOL_VERSION = 6;
+    int MAX_PROTOCOL_VERSION = 7;
 
     /** The first protocol version with the current reuse payloads, version IDs and {@link Standby}. */
     int ROW_REUSE_PROTOCOL_VERSION = 2;
@@ -41,6 +46,9 @@ public sealed interface Message {
 
     /** The first protocol version in which a leaf measures the required bytes of a reuse payload. */
     int REQUIRED_BYTES_PROTOCOL_VERSION = 6;
+
+    /** The first protocol version with {@link DesiredState#digests}. */
+    int DIGEST_PROTOCOL_VERSION = 7;
 
     /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
     int ANY_VERSION = 0;
@@ -67,28 +75,52 @@ public sealed interface Message {
     /** Refuses a {@link Hello}. The leaf then closes the connection. */
     record Refusal(String reason) implements Message {}
 
-    /** What should run on a leaf. Either side sends it, so that a change reaches a node that has lost the registry. */
-    record DesiredState(Topology topology, @Nullable Deployment deployment) implements Message {
-        public static DesiredState of(Topology topology, Map<String, Deployment> deployments, String partition) {
-            String model = topology.findModel(partition);
-            return new DesiredState(topology, model == null ? null : deployments.get(model));
+    /**
+     * What should run on a leaf. Either side sends it, so that a change reaches a node that has lost the registry.
+     *
+     * @param digests identify the content of the deployment's versions, by version. Empty if an older peer relayed the deployment.
+     */
+    record DesiredState(
+            Topology topology,
+            @Nullable Deployment deployment,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> digests)
+            implements Message {
+        public DesiredState {
+            digests = ImmutableSortedMap.copyOf(requireNonNullElse(digests, Map.of()));
+        }
+
+        public DesiredState(Topology topology, @Nullable Deployment deployment) {
+            this(topology, deployment, Map.of());
+        }
+
+        public static DesiredState of(ClusterState state, String partition) {
+            String model = state.topology().findModel(partition);
+            return model == null
+                    ? new DesiredState(state.topology(), null)
+                    : new DesiredState(state.topology(), state.deployments().get(model), state.getDigests(model));
         }
 
         /** Whether either record here is newer than its counterpart in {@code other}. */
         public boolean hasUpdateFor(DesiredState other) {
-            if (topology.revision().isAfter(other.topology.revision())) {
-                return true;
-            }
+            return topology.revision().isAfter(other.topology.revision()) || hasDeploymentUpdateFor(other);
+        }
+
+        /** Whether the deployment supersedes that of {@code other}, or equals it and has the digests that it lacks. */
+        boolean hasDeploymentUpdateFor(DesiredState other) {
             return deployment != null
                     && (other.deployment == null
                             || !deployment.model().equals(other.deployment.model())
-                            || deployment.supersedes(other.deployment));
+                            || deployment.supersedes(other.deployment)
+                            || (other.digests.isEmpty() && !digests.isEmpty() && deployment.equals(other.deployment)));
         }
 
         /** Returns the message that a peer of {@code protocolVersion} can read. */
         public Message toMessage(int protocolVersion) {
+            if (protocolVersion >= DIGEST_PROTOCOL_VERSION) {
+                return this;
+            }
             return protocolVersion >= USER_CANARY_PROTOCOL_VERSION
-                    ? this
+                    ? new DesiredState(topology, deployment)
                     : new DesiredStateVersion1(topology, deployment == null ? null : DeploymentVersion1.of(deployment));
         }
     }

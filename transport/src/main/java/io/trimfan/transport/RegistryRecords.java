@@ -11,6 +11,7 @@ import java.util.TreeMap;
 /** The newest topology and deployments that a node has seen, from the registry or from a peer. Not thread-safe. */
 public final class RegistryRecords {
     private final Map<String, Deployment> deployments = new TreeMap<>();
+    private final Map<String, Map<String, String>> digestsByModel = new TreeMap<>();
     private Topology topology = Topology.EMPTY;
 
     /** Adopts the records of {@code update} that are newer, and returns whether there were any. */
@@ -21,12 +22,10 @@ public final class RegistryRecords {
             topology = update.topology();
         }
         Deployment deployment = update.deployment();
-        if (deployment != null) {
-            Deployment known = deployments.get(deployment.model());
-            if (known == null || deployment.supersedes(known)) {
-                deployments.put(deployment.model(), deployment);
-                changed = true;
-            }
+        if (deployment != null && update.hasDeploymentUpdateFor(getModelState(deployment.model()))) {
+            deployments.put(deployment.model(), deployment);
+            digestsByModel.put(deployment.model(), update.digests());
+            changed = true;
         }
         return changed;
     }
@@ -40,6 +39,11 @@ public final class RegistryRecords {
     }
 
     public DesiredState getDesiredState(String partition) {
-        return DesiredState.of(topology, deployments, partition);
+        String model = topology.findModel(partition);
+        return model == null ? new DesiredState(topology, null) : getModelState(model);
+    }
+
+    private DesiredState getModelState(String model) {
+        return new DesiredState(topology, deployments.get(model), digestsByModel.getOrDefault(model, Map.of()));
     }
 }

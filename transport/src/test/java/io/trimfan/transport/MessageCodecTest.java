@@ -30,6 +30,7 @@ import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.Message.Withdrawal;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -149,6 +150,10 @@ class MessageCodecTest {
                 new Welcome(1, LEAF),
                 new Refusal("reason"),
                 new DesiredState(TOPOLOGY, null),
+                new DesiredState(
+                        TOPOLOGY,
+                        new Deployment("click", new Revision(1, 2), "7", null, List.of(), List.of()),
+                        Map.of("7", "digest")),
                 new DesiredState(
                         TOPOLOGY,
                         new Deployment(

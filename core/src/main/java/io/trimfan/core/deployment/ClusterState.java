@@ -8,15 +8,32 @@ import java.util.Map;
  * A node's view of the registry.
  *
  * @param deployments by model, without history
+ * @param digests by model and version, for the versions that the deployments use
  */
 public record ClusterState(
         String clusterId,
         Catalog catalog,
         Topology topology,
         Map<String, Deployment> deployments,
-        List<LeafEndpoint> leaves) {
+        List<LeafEndpoint> leaves,
+        Map<String, Map<String, String>> digests) {
     public ClusterState {
         deployments = Map.copyOf(deployments);
         leaves = List.copyOf(leaves);
+        digests = Map.copyOf(digests);
+    }
+
+    public ClusterState(
+            String clusterId,
+            Catalog catalog,
+            Topology topology,
+            Map<String, Deployment> deployments,
+            List<LeafEndpoint> leaves) {
+        this(clusterId, catalog, topology, deployments, leaves, Map.of());
+    }
+
+    /** Returns the digests of {@code model} by version. */
+    public Map<String, String> getDigests(String model) {
+        return digests.getOrDefault(model, Map.of());
     }
 }

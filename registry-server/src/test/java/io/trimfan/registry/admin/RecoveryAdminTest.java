@@ -15,13 +15,17 @@ import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.RegistryProxy;
 import io.trimfan.registry.RegistryProxy.Action;
 import io.trimfan.registry.TestRegistry;
+import io.trimfan.registry.storage.ModelManifest;
+import io.trimfan.registry.storage.RecordCodec;
 import io.trimfan.registry.storage.RegistryPaths;
+import io.trimfan.registry.storage.Znodes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,6 +33,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,6 +41,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.zookeeper.Op;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -290,6 +296,63 @@ class RecoveryAdminTest {
         await().until(() ->
                 states.getLast().deployments().get("click").revision().isAfter(lost.revision()));
         assertThat(states.getLast().deployments().get("click").stableVersion()).isEqualTo("1");
+    }
+
+    @Test
+    void reusedNameUnderTheSameRevisionStartsAnEpoch() throws IOException {
+        resetServer();
+        RegistryClient client = REGISTRY.createCluster();
+        Deployment deployment = new RolloutAdmin(client).getDeployment("click");
+        List<ClusterState> states = new CopyOnWriteArrayList<>();
+        REGISTRY.connectClient().watchCluster(states::add);
+        await().until(() -> !states.isEmpty());
+        ModelManifest lost = client.fetchManifest("click", "1");
+        assertThat(states.getLast().getDigests("click")).isEqualTo(Map.of("1", lost.computeDigest()));
+
+        ModelManifest replacement = new ModelManifest(
+                "click",
+                "1",
+                lost.sha256(),
+                lost.size(),
+                lost.signatureId(),
+                lost.featureCount(),
+                "ada",
+                lost.publishedAt(),
+                ImportOptions.of(ImportOptions.Zeros.MISSING),
+                lost.blobs());
+        client.getSession().runTransaction(transaction -> {
+            transaction.putManifest(replacement);
+            transaction.putDeployment(
+                    deployment.withHistory(Deployment.of("click", "1", 0, ChangeRequest.of("ada", "repeated"))
+                            .history()));
+            return true;
+        });
+
+        await().until(() ->
+                states.getLast().deployments().get("click").revision().epoch()
+                        > deployment.revision().epoch());
+        assertThat(states.getLast().getDigests("click").get("1"))
+                .isEqualTo(replacement.computeDigest())
+                .isNotEqualTo(lost.computeDigest());
+    }
+
+    @Test
+    void unreadableManifestDoesNotBlockTheDeployment() {
+        RegistryClient client = REGISTRY.createCluster();
+        new RolloutAdmin(client).deployModel("click", "2", List.of("p0", "p1"), createRequest());
+        client.getSession().runOperation(znodes -> {
+            znodes.applyOperations(List.of(Op.setData(
+                    RegistryPaths.toManifestPath("click", "1"),
+                    RecordCodec.encodeRecord(Map.of("later_key", 1)),
+                    Znodes.ANY_VERSION)));
+            return true;
+        });
+        List<ClusterState> states = new CopyOnWriteArrayList<>();
+
+        client.watchPartition("p0", states::add);
+
+        await().until(() -> !states.isEmpty());
+        assertThat(states.getLast().getDigests("click")).containsOnlyKeys("2");
     }
 
     private void assertRestoreIsInvisible(RegistryClient client) {

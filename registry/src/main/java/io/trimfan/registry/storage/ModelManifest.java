@@ -3,11 +3,13 @@ package io.trimfan.registry.storage;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.ImportOptions;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,11 @@ public record ModelManifest(
 
     public ImportOptions resolveImportOptions() {
         return requireNonNullElse(importOptions, ImportOptions.DEFAULT);
+    }
+
+    /** Returns a hash of all that determines the scores. Nodes of different releases compare it, so its input must not change. */
+    public String computeDigest() {
+        return BlobStore.computeSha256(Json.toBytes(List.of(sha256, signatureId, resolveImportOptions())));
     }
 
     public Blobs requireBlobs() {

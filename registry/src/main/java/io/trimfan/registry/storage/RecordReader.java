@@ -14,6 +14,7 @@ import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.deployment.Topology;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,23 @@ public sealed class RecordReader permits Transaction {
                     Code.NOT_FOUND, "version '%s' of model '%s' is not published; see 'model list'", version, model);
         }
         return manifest;
+    }
+
+    /** Returns the digests of the versions that {@code deployment} uses, by version. Sets no watch, since versions are immutable. */
+    public Map<String, String> readDigests(Deployment deployment) {
+        List<String> paths = deployment.listVersionsInUse().stream()
+                .map(version -> RegistryPaths.toManifestPath(deployment.model(), version))
+                .toList();
+        Map<String, String> digests = new HashMap<>();
+        znodes.findReadableData(paths).forEach((path, data) -> {
+            try {
+                ModelManifest manifest = RecordCodec.decodeRecord(data, ModelManifest.class, path);
+                digests.put(manifest.version(), manifest.computeDigest());
+            } catch (TrimfanException _) {
+                // A manifest of a later release must not block the deployment. A leaf that loads it reports the error.
+            }
+        });
+        return Map.copyOf(digests);
     }
 
     public List<ModelManifest> listManifests(String model) {

@@ -76,7 +76,7 @@ public final class ClusterView {
         frameSizeRatios.keySet().retainAll(leafIds);
         records.mergeState(new DesiredState(state.topology(), null));
         for (Deployment deployment : state.deployments().values()) {
-            records.mergeState(new DesiredState(state.topology(), deployment));
+            records.mergeState(new DesiredState(state.topology(), deployment, state.getDigests(deployment.model())));
         }
         publishRecords();
     }

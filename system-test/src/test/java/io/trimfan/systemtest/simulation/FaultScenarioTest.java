@@ -203,6 +203,53 @@ class FaultScenarioTest {
     }
 
     @Test
+    void leafWithoutRegistryRollsBackInNewEpoch() {
+        String previousVersion =
+                cluster.registry.getState().deployments().get("share").stableVersion();
+        promoteVersionAndDisconnectLeaves();
+        cluster.registry.startEpoch("share");
+        assertThat(cluster.runTraffic(1000)).allMatch(CheckedRequest::isComplete);
+
+        cluster.registry.rollBack("share", previousVersion);
+        cluster.events.advanceMillis(1000);
+
+        assertShareVersion(previousVersion);
+    }
+
+    @Test
+    void leafWithoutRegistryStopsScoringUnderReusedName() {
+        String previousVersion =
+                cluster.registry.getState().deployments().get("share").stableVersion();
+        String version = promoteVersionAndDisconnectLeaves();
+        cluster.registry.reuseName(new ModelVersion("share", version));
+        cluster.registry.startEpoch("share");
+        cluster.events.advanceMillis(1000);
+        assertShareVersion(previousVersion);
+
+        cluster.leaves.values().forEach(leaf -> leaf.process().registryReachable = true);
+        cluster.events.advanceMillis(9000);
+        assertShareVersion(version);
+    }
+
+    /** Makes a new version of "share" stable, cuts every leaf off from the registry, and returns the version. */
+    private String promoteVersionAndDisconnectLeaves() {
+        String version = cluster.startCanary("share", 100, false);
+        cluster.registry.promoteCanary("share");
+        cluster.events.advanceMillis(2000);
+        cluster.leaves.values().forEach(leaf -> leaf.process().registryReachable = false);
+        return version;
+    }
+
+    private void assertShareVersion(String expectedVersion) {
+        assertThat(cluster.runTraffic(500))
+                .allMatch(CheckedRequest::isComplete)
+                .flatExtracting(ScoreResult::results)
+                .filteredOn(result -> result.model().equals("share"))
+                .extracting(PartitionResult::version)
+                .containsOnly(expectedVersion);
+    }
+
+    @Test
     void rootWithoutRegistryServesCanaryOnNewFeatures() {
         cluster.runTraffic(500);
         cluster.roots.forEach(root -> root.process().registryReachable = false);

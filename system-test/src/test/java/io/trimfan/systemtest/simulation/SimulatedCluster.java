@@ -135,9 +135,7 @@ final class SimulatedCluster implements AutoCloseable {
         RowAssembler rows = new RowAssembler(rowCacheBytes, rowCaches.size(), meters);
         rowCaches.add(rows);
         leaves.put(address, new Leaf(process, models, rows, new LeafMetrics(meters), meters));
-        registry.watchState(
-                process,
-                state -> models.updateDesiredState(DesiredState.of(state.topology(), state.deployments(), partition)));
+        registry.watchState(process, state -> models.updateDesiredState(DesiredState.of(state, partition)));
         registry.registerLeaf(new LeafEndpoint(leafId, partition, address));
     }
 
@@ -279,7 +277,7 @@ final class SimulatedCluster implements AutoCloseable {
             } else if (registry.corruptArtifacts.contains(name)) {
                 result.completeExceptionally(new TrimfanException(Code.DATA_LOSS, "the artifact is corrupt"));
             } else {
-                result.complete(new LoadedModel(name, registry.getArtifact(name)));
+                result.complete(new LoadedModel(name, registry.getArtifact(name), registry.getDigest(name)));
             }
         });
         return result;

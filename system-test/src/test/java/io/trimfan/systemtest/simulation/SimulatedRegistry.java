@@ -2,6 +2,9 @@ package io.trimfan.systemtest.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.trimfan.core.Json;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.ColdStartRow;
@@ -57,6 +60,7 @@ final class SimulatedRegistry {
     private final EventQueue events;
     private final RandomGenerator random;
     private final Map<ModelVersion, Model> artifacts = new HashMap<>();
+    private final Multiset<ModelVersion> reusedNames = HashMultiset.create();
     private final Map<String, Deployment> deployments = new HashMap<>();
     private final Map<String, LeafEndpoint> leaves = new TreeMap<>();
     private final List<Watcher> watchers = new ArrayList<>();
@@ -69,7 +73,27 @@ final class SimulatedRegistry {
     }
 
     ClusterState getState() {
-        return new ClusterState(CLUSTER_ID, catalog, topology, deployments, List.copyOf(leaves.values()));
+        Map<String, Map<String, String>> digests = Maps.transformValues(
+                deployments,
+                deployment -> Maps.toMap(
+                        deployment.listVersionsInUse(),
+                        version -> getDigest(new ModelVersion(deployment.model(), version))));
+        return new ClusterState(CLUSTER_ID, catalog, topology, deployments, List.copyOf(leaves.values()), digests);
+    }
+
+    String getDigest(ModelVersion name) {
+        return name.version() + "-" + reusedNames.count(name);
+    }
+
+    /** Gives {@code name} other content, as after a loss of its publication. */
+    void reuseName(ModelVersion name) {
+        artifacts.put(name, getArtifact(new ModelVersion(name.model(), publishVersion(name.model(), List.of()))));
+        reusedNames.add(name);
+    }
+
+    void startEpoch(String model) {
+        changeDeployment(
+                model, deployment -> deployment.withEpoch(deployment.revision().epoch() + 1));
     }
 
     Model getArtifact(ModelVersion name) {
