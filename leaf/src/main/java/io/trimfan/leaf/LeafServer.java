@@ -88,7 +88,7 @@ public final class LeafServer implements AutoCloseable {
         manager.addListener(publisher);
         manager.addListener(() -> {
             DesiredState adopted = manager.getState().desiredState();
-            registry.checkAdoptedRecords(adopted.topology(), adopted.deployment());
+            registry.checkAdoptedRecords(adopted.topology(), adopted.deployment(), adopted.digests());
         });
         eventLoops.getSchedulers().getFirst().execute(publisher);
     }

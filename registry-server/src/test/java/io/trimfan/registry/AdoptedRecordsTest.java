@@ -24,9 +24,29 @@ class AdoptedRecordsTest {
         ClusterState state = new ClusterState("", Catalog.EMPTY, Topology.EMPTY, Map.of("click", stored), List.of());
         Deployment version1 = Json.parse(Json.toBytes(DeploymentVersion1.of(stored)), Deployment.class, "the record");
 
-        assertThat(new AdoptedRecords(Topology.EMPTY, version1).findUnknownEpoch(state))
+        assertThat(new AdoptedRecords(Topology.EMPTY, version1, Map.of()).findUnknownEpoch(state))
                 .isEmpty();
-        assertThat(new AdoptedRecords(Topology.EMPTY, initial.deployVersion("2", CHANGE)).findUnknownEpoch(state))
+        assertThat(new AdoptedRecords(Topology.EMPTY, initial.deployVersion("2", CHANGE), Map.of())
+                        .findUnknownEpoch(state))
+                .hasValue(7);
+    }
+
+    @Test
+    void onlyADifferentDigestIsALostChange() {
+        Deployment stored = Deployment.of("click", "1", 7, CHANGE);
+        ClusterState state = new ClusterState(
+                "",
+                Catalog.EMPTY,
+                Topology.EMPTY,
+                Map.of("click", stored),
+                List.of(),
+                Map.of("click", Map.of("1", "stored")));
+
+        assertThat(new AdoptedRecords(Topology.EMPTY, stored, Map.of()).findUnknownEpoch(state))
+                .isEmpty();
+        assertThat(new AdoptedRecords(Topology.EMPTY, stored, Map.of("1", "stored")).findUnknownEpoch(state))
+                .isEmpty();
+        assertThat(new AdoptedRecords(Topology.EMPTY, stored, Map.of("1", "lost")).findUnknownEpoch(state))
                 .hasValue(7);
     }
 }

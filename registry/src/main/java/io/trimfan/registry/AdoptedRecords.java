@@ -1,15 +1,17 @@
 package io.trimfan.registry;
 
+import com.google.common.collect.Maps;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.Topology;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** The records that a leaf follows, which it may have got from a root before the registry. */
-record AdoptedRecords(Topology topology, @Nullable Deployment deployment) {
+/** The records that a leaf follows, which it may have got from a root before the registry. {@code digests} is by version. */
+record AdoptedRecords(Topology topology, @Nullable Deployment deployment, Map<String, String> digests) {
     /** Returns the epoch of a record here that {@code state} neither has nor supersedes. */
     OptionalLong findUnknownEpoch(ClusterState state) {
         if (topology.revision().isAfter(state.topology().revision())
@@ -24,6 +26,9 @@ record AdoptedRecords(Topology topology, @Nullable Deployment deployment) {
         // A root of an earlier release passes on only some of a record's fields.
         boolean isSameChange = stored.revision().equals(deployment.revision())
                 && stored.stableVersion().equals(deployment.stableVersion())
+                && Maps.difference(digests, state.getDigests(deployment.model()))
+                        .entriesDiffering()
+                        .isEmpty()
                 && (findCanaryVersion(stored).equals(findCanaryVersion(deployment))
                         || lacksUserCanary(deployment, stored));
         return isSameChange

@@ -17,6 +17,7 @@ import io.trimfan.registry.storage.RegistryPaths;
 import io.trimfan.registry.storage.RegistrySession;
 import io.trimfan.registry.storage.Znodes;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,8 +48,10 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
     private final Consumer<ClusterState> listener;
     private final RetryingTask task = new RetryingTask("registry-watch", this::refreshState);
     private final Set<String> changedPaths = ConcurrentHashMap.newKeySet();
+    /** Records that the registry has yet to confirm or supersede. */
+    private final Set<AdoptedRecords> unknownRecords = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable ClusterState deliveredState;
-    private volatile @Nullable AdoptedRecords adoptedRecords;
     private volatile boolean isSynchronized;
     private final AtomicBoolean hasReconnected = new AtomicBoolean();
 
@@ -79,9 +82,9 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
     }
 
     void checkAdoptedRecords(AdoptedRecords records) {
-        adoptedRecords = records;
         ClusterState state = deliveredState;
         if (state == null || records.findUnknownEpoch(state).isPresent()) {
+            unknownRecords.add(records);
             task.requestRun();
         }
     }
@@ -114,18 +117,28 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
     }
 
     private ClusterState readCheckedState(Znodes znodes) {
-        AdoptedRecords adopted = adoptedRecords;
+        // Records that arrive after the synchronization may be ahead of it, so they wait for the next run.
+        List<AdoptedRecords> adopted = List.copyOf(unknownRecords);
         ClusterState state = readState(znodes);
-        if (adopted == null || adopted.findUnknownEpoch(state).isEmpty()) {
+        if (retainUnknownRecords(adopted, state).isEmpty()) {
             return state;
         }
         // Usually the peer was only faster than this node's member.
         znodes.syncWithLeader();
         invalidateRevisedRecords();
         ClusterState current = readState(znodes);
-        adopted.findUnknownEpoch(current)
-                .ifPresent(epoch -> EpochReports.createReport(znodes, current.clusterId(), epoch));
+        retainUnknownRecords(adopted, current)
+                .forEach(epoch -> EpochReports.createReport(znodes, current.clusterId(), epoch));
         return current;
+    }
+
+    /** Forgets those of {@code adopted} that {@code state} has or supersedes, and returns the epochs of the others. */
+    private Set<Long> retainUnknownRecords(List<AdoptedRecords> adopted, ClusterState state) {
+        Set<Long> epochs = new HashSet<>();
+        for (AdoptedRecords records : adopted) {
+            records.findUnknownEpoch(state).ifPresentOrElse(epochs::add, () -> unknownRecords.remove(records));
+        }
+        return epochs;
     }
 
     private void invalidateRevisedRecords() {

@@ -14,6 +14,7 @@ import io.trimfan.registry.storage.RecordReader;
 import io.trimfan.registry.storage.RegistryPaths;
 import io.trimfan.registry.storage.RegistrySession;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +51,9 @@ public final class RegistryClient implements AutoCloseable {
         watchers.add(new ClusterWatcher(session, Names.checkName("partition", partition), listener));
     }
 
-    /** Starts an epoch if the registry has lost these records, which this node may have adopted from a peer. Never blocks. */
-    public void checkAdoptedRecords(Topology topology, @Nullable Deployment deployment) {
-        watchers.forEach(watcher -> watcher.checkAdoptedRecords(new AdoptedRecords(topology, deployment)));
+    /** Starts an epoch if the registry has lost these records, which this node or a peer follows. Never blocks. */
+    public void checkAdoptedRecords(Topology topology, @Nullable Deployment deployment, Map<String, String> digests) {
+        watchers.forEach(watcher -> watcher.checkAdoptedRecords(new AdoptedRecords(topology, deployment, digests)));
     }
 
     /** Whether the registry is reachable and every watch has caught up with it. */

@@ -124,6 +124,9 @@ public final class RootServer implements AutoCloseable {
      * client that balances by connection never sends to a root that cannot answer.
      */
     public void start() throws InterruptedException {
+        // A leaf without the registry may be the only node that remembers a lost change.
+        engine.setLeafStateListener(
+                state -> registry.checkAdoptedRecords(state.topology(), state.deployment(), state.digests()));
         registry.watchCluster(engine::updateClusterState);
         startWitness();
         long feedDeadlineNanos =

@@ -291,7 +291,7 @@ class RecoveryAdminTest {
         leaf.watchPartition("p0", states::add);
         await().until(() -> !states.isEmpty());
 
-        leaf.checkAdoptedRecords(states.getLast().topology(), lost);
+        leaf.checkAdoptedRecords(states.getLast().topology(), lost, Map.of());
 
         await().until(() ->
                 states.getLast().deployments().get("click").revision().isAfter(lost.revision()));
@@ -334,6 +334,24 @@ class RecoveryAdminTest {
         assertThat(states.getLast().getDigests("click").get("1"))
                 .isEqualTo(replacement.computeDigest())
                 .isNotEqualTo(lost.computeDigest());
+    }
+
+    @Test
+    void lostDigestOfOneLeafStartsAnEpochAlthoughAnotherLeafIsCurrent() throws IOException {
+        resetServer();
+        REGISTRY.createCluster();
+        List<ClusterState> states = new CopyOnWriteArrayList<>();
+        RegistryClient root = REGISTRY.connectClient();
+        root.watchCluster(states::add);
+        await().until(() -> !states.isEmpty());
+        ClusterState state = states.getLast();
+        Deployment deployment = state.deployments().get("click");
+
+        root.checkAdoptedRecords(state.topology(), deployment, Map.of("1", "lost"));
+        root.checkAdoptedRecords(state.topology(), deployment, state.getDigests("click"));
+
+        await().until(() ->
+                states.getLast().deployments().get("click").revision().isAfter(deployment.revision()));
     }
 
     @Test

@@ -30,6 +30,7 @@ import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.transport.Message.DesiredState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +110,11 @@ public final class ScoringEngine implements ScoringService {
                     new WorkerLoad(clock.getAsLong())));
             connections.start();
         }
+    }
+
+    /** See {@link ClusterView#setLeafStateListener}. */
+    public void setLeafStateListener(Consumer<DesiredState> listener) {
+        context.view().setLeafStateListener(listener);
     }
 
     public RowCache getRowCache() {

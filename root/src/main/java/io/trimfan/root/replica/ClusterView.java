@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,6 +50,7 @@ public final class ClusterView {
     @GuardedBy("this")
     private final Multiset<Signature> signatures = HashMultiset.create();
 
+    private volatile Consumer<DesiredState> leafStateListener = _ -> {};
     private volatile ClusterState registryState;
     private volatile Catalog catalog = Catalog.EMPTY;
     private volatile ColdStartRows coldStartRows = ColdStartRows.NONE;
@@ -66,6 +68,11 @@ public final class ClusterView {
     /** Calls {@code listener}, on any thread, when the leaves, the topology or a deployment may have changed. */
     void addListener(Runnable listener) {
         listeners.add(listener);
+    }
+
+    /** Calls {@code listener}, which must not block, with each state that a leaf sends. */
+    public void setLeafStateListener(Consumer<DesiredState> listener) {
+        leafStateListener = listener;
     }
 
     public synchronized void updateFromRegistry(ClusterState state) {
@@ -93,6 +100,7 @@ public final class ClusterView {
     }
 
     synchronized void updateFromLeaf(DesiredState state) {
+        leafStateListener.accept(state);
         if (records.mergeState(state)) {
             publishRecords();
         }

@@ -231,6 +231,22 @@ class FaultScenarioTest {
         assertShareVersion(version);
     }
 
+    @Test
+    void restartedRootPassesOnTheDigestsOfItsLeaves() {
+        String version = promoteVersionAndDisconnectLeaves();
+        ModelVersion name = new ModelVersion("share", version);
+        String lostDigest = cluster.registry.getDigest(name);
+        cluster.registry.reuseName(name);
+        List<DesiredState> leafStates = new ArrayList<>();
+
+        cluster.restartRoot(0);
+        cluster.roots.getFirst().engine().setLeafStateListener(leafStates::add);
+        cluster.events.advanceMillis(1000);
+
+        assertThat(leafStates)
+                .anyMatch(state -> lostDigest.equals(state.digests().get(version)));
+    }
+
     /** Makes a new version of "share" stable, cuts every leaf off from the registry, and returns the version. */
     private String promoteVersionAndDisconnectLeaves() {
         String version = cluster.startCanary("share", 100, false);
