@@ -13,4 +13,4 @@ many changes.
 
 **Test.** The tests of `NewEpochTest` whose names say that a version is not used.
 
-**Cost.** K224 is open again. A leaf without the registry still keeps serving its active version, whatever has become of its name, which is [K325](k325-lost-active-version-under-reused-name.md).
+**Cost.** K224 was open again, and a leaf without the registry still served its active version, whatever had become of its name. The digests of [K325](k325-lost-active-version-under-reused-name.md) fixed both.

@@ -191,7 +191,7 @@ class RegistryFaultTest {
         assertNoQuorum(members.subList(1, 3));
     }
 
-    /** A new epoch makes every leaf load its models again. */
+    /** A new epoch makes a leaf without digests load its models again. */
     @Test
     void ordinaryElectionStartsNoEpoch() {
         long epoch = readTopology().revision().epoch();

@@ -33,7 +33,7 @@ public final class RecoveryAdmin {
 
     /**
      * Makes the stored topology and deployments supersede any that nodes remember, if a node has reported its epoch or no
-     * epoch has begun since ZooKeeper's {@code leaderEpoch}. Leaves then load their models again. The deployments may exceed
+     * epoch has begun since ZooKeeper's {@code leaderEpoch}. Leaves then check their models' digests. The deployments may exceed
      * one transaction, so they follow one by one, and any caller finishes what another has begun. Returns the registry's epoch.
      */
     @CanIgnoreReturnValue
