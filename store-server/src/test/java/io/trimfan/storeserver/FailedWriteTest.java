@@ -10,11 +10,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
@@ -29,9 +31,11 @@ import io.trimfan.storeserver.wire.StoreServer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,8 +43,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FailedWriteTest {
+    private static final Duration RETRANSMISSION_DELAY = Duration.ofMillis(200);
+
     private final HostAndPort address = HostAndPort.fromParts("127.0.0.1", PortAllocator.reservePortUntilExit());
     private final List<byte[]> delayedBatches = new CopyOnWriteArrayList<>();
 
@@ -64,6 +72,64 @@ final class FailedWriteTest {
                                 assertFailure(replica.submitBatch(batch), Code.UNAVAILABLE, "after its deadline"));
             }
             assertThat(TestRows.readRevisions(replica, 1)).containsExactly(7L);
+        }
+    }
+
+    /** The first root was killed with its batch in transit, and its client has continued on another. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedBatchOfADeadWriterDoesNotOverwriteALaterChange(boolean isDeletion, @TempDir Path directory)
+            throws IOException, InterruptedException {
+        Function<Object[], CompletableFuture<?>> stopWriter = arguments -> {
+            delayedBatches.add((byte[]) arguments[0]);
+            return CompletableFuture.failedFuture(new TrimfanException(Code.DATA_LOSS, "the writer is killed"));
+        };
+        try (TestStore nodes = new TestStore(directory, 1)) {
+            nodes.startAll();
+            ShardReplica replica = nodes.getReplica(1);
+            await().atMost(TestStore.TIMEOUT).until(() -> replica.findDeadlineClock() != null);
+            TestRows.writeRows(replica, 1, 1);
+            try (StoreServer _ = serveReplica(replica, "submitBatch", stopWriter);
+                    FeatureStore store = FeatureStore.open("trimfan://" + address)) {
+                assertFailure(store.writeRows(CANDIDATE, createWrites(0, 1, TestRows.GROUP)), Code.DATA_LOSS, "killed");
+            }
+            EntityChange change = isDeletion ? EntityChange.ofDeletion(CANDIDATE, 0) : TestRows.createWrite(0, 7);
+            byte[] laterBatch =
+                    TestRows.createBatch(UUID.randomUUID(), 0, 0, change).encode();
+            await().atMost(TestStore.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> awaitResult(replica.submitBatch(laterBatch)));
+            Thread.sleep(RETRANSMISSION_DELAY);
+
+            var _ = replica.submitBatch(delayedBatches.getFirst())
+                    .handle((_, _) -> true)
+                    .join();
+
+            assertThat(TestRows.readRevisions(replica, 1)).containsExactly(isDeletion ? 0L : 7L);
+        }
+    }
+
+    @Test
+    void liveWriterRepeatsALateBatchThatConflicts(@TempDir Path directory) throws IOException {
+        AtomicInteger copyCount = new AtomicInteger();
+        try (TestStore nodes = new TestStore(directory, 1)) {
+            nodes.startAll();
+            ShardReplica replica = nodes.getReplica(1);
+            await().atMost(TestStore.TIMEOUT).until(() -> replica.findDeadlineClock() != null);
+            Function<Object[], CompletableFuture<?>> submitBatch = arguments -> {
+                if (copyCount.incrementAndGet() == 1) {
+                    TestRows.writeRows(replica, 1, 7);
+                    Uninterruptibles.sleepUninterruptibly(RETRANSMISSION_DELAY);
+                }
+                return replica.submitBatch((byte[]) arguments[0]);
+            };
+            try (StoreServer _ = serveReplica(replica, "submitBatch", submitBatch);
+                    FeatureStore store = FeatureStore.open("trimfan://" + address)) {
+                long revision = awaitResult(store.writeRows(CANDIDATE, createWrites(0, 1, TestRows.GROUP)))[0];
+
+                assertThat(TestRows.readRevisions(replica, 1)).containsExactly(revision);
+            }
+            assertThat(copyCount).hasValueGreaterThan(1);
         }
     }
 

@@ -32,6 +32,15 @@ public record ChangeBatch(
         List<EntityChange> changes) {
     public static final long NO_DEADLINE = Long.MAX_VALUE;
 
+    /** The leader gives this deadline to a late batch that could undo another writer's change, so that every release refuses it. */
+    public static final long CONFLICT_DEADLINE = 0;
+
+    /**
+     * A deadline is this long after the batch's send time, which the leader derives from it. A writer that sets a later deadline
+     * permits the batch to overwrite what other writers change during the difference.
+     */
+    public static final long LIFETIME_MILLIS = 5000;
+
     /** The limit on the encoded size. It holds the largest write of one entity. */
     public static final int MAX_BYTES = 20 << 20;
 

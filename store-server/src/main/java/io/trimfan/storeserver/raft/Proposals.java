@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +26,13 @@ public final class Proposals {
     static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration HEARTBEAT_RETRY_INTERVAL = Duration.ofMillis(50);
 
+    private final DivisionInfo info;
     private final RatisClient ratis;
     private final RaftSender sender;
     private final ShardStateMachine stateMachine;
     private final Membership membership;
     private final PeerMonitor monitor;
+    private final LateBatchFilter lateBatchFilter = new LateBatchFilter();
     private final Cache<Long, CompletableFuture<RaftClientReply>> repliesByProposalId =
             CacheBuilder.newBuilder().expireAfterWrite(COMMIT_TIMEOUT).build();
 
@@ -37,11 +40,13 @@ public final class Proposals {
     private final AtomicLong lastProposalId = new AtomicLong(new SecureRandom().nextLong());
 
     Proposals(
+            DivisionInfo info,
             RatisClient ratis,
             RaftSender sender,
             ShardStateMachine stateMachine,
             Membership membership,
             PeerMonitor monitor) {
+        this.info = info;
         this.ratis = ratis;
         this.sender = sender;
         this.stateMachine = stateMachine;
@@ -49,13 +54,17 @@ public final class Proposals {
         this.monitor = monitor;
     }
 
-    /** Appends batches, joined as {@link ByteStrings}, and returns the ID to pass to {@link #awaitResults}. */
-    public long proposeEntry(byte[] joinedBatches) {
+    /**
+     * Appends batches, joined as {@link ByteStrings}, and returns the ID to pass to {@link #awaitResults}. It is synchronized
+     * so that {@link #lateBatchFilter} sees the batches in the order of the log.
+     */
+    public synchronized long proposeEntry(byte[] joinedBatches) {
         long proposalId = lastProposalId.incrementAndGet();
         ShardClock clock = monitor.getClock();
         long commitMillis = clock.findTimeMillis(System.nanoTime()).orElseGet(clock::getOwnMillis);
+        byte[] filteredBatches = lateBatchFilter.filterBatches(info.getCurrentTerm(), commitMillis, joinedBatches);
         repliesByProposalId.put(
-                proposalId, ratis.appendEntry(LogEntry.encode(selectRuleVersion(), commitMillis, joinedBatches)));
+                proposalId, ratis.appendEntry(LogEntry.encode(selectRuleVersion(), commitMillis, filteredBatches)));
         return proposalId;
     }
 

@@ -113,7 +113,7 @@ public final class RaftReplica implements AutoCloseable {
                 new RatisClient(division.getRaftServer(), division.getMemberId().getGroupId());
         receiver = new RaftReceiver(division, guard, listener::onFailure);
         membership = new Membership(division, ratis, sender, peers);
-        proposals = new Proposals(ratis, sender, stateMachine, membership, monitor);
+        proposals = new Proposals(division.getInfo(), ratis, sender, stateMachine, membership, monitor);
         forwarder = new WriteForwarder(division.getInfo(), peers, proposals);
         snapshots = new SnapshotScheduler(stateMachine, ratis, sender, options.snapshotBytes());
         handover = new LeaderHandover(division, ratis, sender);

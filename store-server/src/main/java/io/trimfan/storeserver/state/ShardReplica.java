@@ -115,7 +115,7 @@ public interface ShardReplica {
      * voters has the batch on disk and knows that it is committed, or fails within 3 s.
      *
      * <p>After {@code UNAVAILABLE} (no leader, a timeout, or an earlier pending batch has not arrived) and {@code
-     * RESOURCE_EXHAUSTED}, the writer sends its pending batches again in order, through any replica. Other codes are
+     * RESOURCE_EXHAUSTED} (a full queue, or a late batch that conflicts), the writer sends its pending batches again in order, through any replica. Other codes are
      * final, and mean that no change of the batch was applied.
      */
     CompletableFuture<Commit> submitBatch(byte[] encodedBatch);

@@ -52,6 +52,12 @@ final class WriterSessions {
                             Code.UNAVAILABLE,
                             "a batch has sequence=%d, expected %d".formatted(batch.sequence(), expectedSequence));
         }
+        if (batch.deadlineMillis() == ChangeBatch.CONFLICT_DEADLINE) {
+            // Writers of every release repeat a batch after this code.
+            return BatchResults.encodeFailure(
+                    Code.RESOURCE_EXHAUSTED,
+                    "a batch arrived late, and another writer may have changed its entities since");
+        }
         if (timeMillis > batch.deadlineMillis()) {
             return BatchResults.encodeFailure(
                     Code.UNAVAILABLE,

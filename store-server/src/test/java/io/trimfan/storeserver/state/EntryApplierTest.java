@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.sun.management.ThreadMXBean;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeRule;
@@ -36,7 +37,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EntryApplierTest {
     private static final int MAX_HISTORY_ENTITY_COUNT = 10;
@@ -186,16 +186,15 @@ final class EntryApplierTest {
                 .containsExactly("topics");
     }
 
-    /** The first root was killed with its batch in transit, and its client has continued on another. */
     @Test
-    @ExpectedToFail("K305: the shard orders only the batches of one writer, and accepts any until its deadline")
-    void delayedBatchOfADeadWriterDoesNotOverwriteALaterChange() {
-        ChangeBatch delayed = createBatch(WRITER_ID, 0, 0, createWrite(7, 1));
-        applyBatch(createBatch(UUID.randomUUID(), 0, 0, createWrite(7, 2)));
+    void conflictingCopyIsRefusedUnlessItsBatchHasApplied() {
+        ChangeBatch conflicting = new ChangeBatch(WRITER_ID, 0, 0, ChangeBatch.CONFLICT_DEADLINE, List.of(), List.of());
+        assertThatThrownBy(() -> applyBatch(conflicting)).hasFieldOrPropertyWithValue("code", Code.RESOURCE_EXHAUSTED);
 
-        applyBatch(delayed);
+        Commit commit = applyBatch(createBatch(WRITER_ID, 0, 0, createWrite(7, 1)));
 
-        assertThat(readRevision(7)).isEqualTo(2);
+        assertThat(readRevision(7)).isEqualTo(1);
+        assertThat(applyBatch(conflicting)).isEqualTo(commit);
     }
 
     /** Allocations stand for the time, which depends on the machine. */

@@ -3,6 +3,7 @@ package io.trimfan.store.replicated;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.trimfan.core.TrimfanException;
@@ -98,6 +99,9 @@ final class NodeConnector implements AutoCloseable {
         }
         Channel channel = EventLoops.createSocketChannel();
         channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS).setWriteBufferWaterMark(SEND_QUEUE_LIMITS);
+        // Otherwise the kernel retransmits a batch after this process has died, when its clients have continued
+        // elsewhere.
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), address.getHost(), address.getPort()));
         }

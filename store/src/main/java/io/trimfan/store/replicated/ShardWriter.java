@@ -120,6 +120,13 @@ final class ShardWriter {
         /** A retry sends one batch until that is committed, since every copy of a batch takes space in the log. */
         private int windowSize = MAX_IN_FLIGHT_COUNT;
 
+        /**
+         * Is added to a batch's send time. It grows with each refusal, because a writer whose batches are always late could
+         * otherwise never change an entity that others change often.
+         */
+        private long delayAllowanceNanos;
+
+        private boolean isTimeoutRestarted;
         private long progressNanos = scheduler.getNanoTime();
         private @Nullable NodeConnection replica;
         private @Nullable Throwable lastFailure;
@@ -180,13 +187,17 @@ final class ShardWriter {
                 return;
             }
             Batch batch = batches.get(index);
+            long sentNanos = scheduler.getNanoTime();
+            long allowanceNanos = delayAllowanceNanos;
+            long lifetimeNanos = MILLISECONDS.toNanos(ChangeBatch.LIFETIME_MILLIS) + allowanceNanos;
+            long remainingNanos = progressNanos + TIMEOUT_NANOS - DEADLINE_MARGIN_NANOS - sentNanos;
             byte[] bytes = new ChangeBatch(
                             writerId,
                             firstSequence + index,
                             firstSequence + firstPendingIndex,
                             time == null
                                     ? ChangeBatch.NO_DEADLINE
-                                    : time.toShardMillis(progressNanos + TIMEOUT_NANOS - DEADLINE_MARGIN_NANOS),
+                                    : time.toShardMillis(sentNanos + Math.min(lifetimeNanos, remainingNanos)),
                             batch.layouts(),
                             batch.changes())
                     .encode();
@@ -198,10 +209,29 @@ final class ShardWriter {
                 if (failure == null) {
                     lastCommittingReplica = target;
                     acceptReply(index, reply);
-                } else if (target.equals(replica)) {
-                    acceptFailure(StoreFutures.translateFailure(failure));
+                    return;
+                }
+                TrimfanException cause = StoreFutures.translateFailure(failure);
+                if (cause.getCode() == Code.RESOURCE_EXHAUSTED && index == firstPendingIndex) {
+                    extendDeadline(
+                            2 * allowanceNanos + scheduler.getNanoTime() - sentNanos, remainingNanos < lifetimeNanos);
+                }
+                if (target.equals(replica)) {
+                    acceptFailure(cause);
                 }
             });
+        }
+
+        /**
+         * Lets the next copy of a refused batch be late by {@code allowanceNanos}. A deadline that the timeout has shortened
+         * makes every copy look late, so the timeout then restarts, but only once.
+         */
+        private void extendDeadline(long allowanceNanos, boolean wasShortened) {
+            delayAllowanceNanos = Math.clamp(allowanceNanos, delayAllowanceNanos, TIMEOUT_NANOS);
+            if (wasShortened && !isTimeoutRestarted) {
+                isTimeoutRestarted = true;
+                progressNanos = scheduler.getNanoTime();
+            }
         }
 
         private void acceptReply(int index, Reply.Committed reply) {

@@ -1,0 +1,141 @@
+package io.trimfan.store.replicated;
+
+import static io.trimfan.store.FeatureStoreContract.assertFailure;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.store.member.NodeStatus;
+import io.trimfan.store.wire.Reply;
+import io.trimfan.store.wire.Request;
+import io.trimfan.store.wire.StoreFrameDecoder;
+import io.trimfan.store.wire.StoreMessage.Envelope;
+import io.trimfan.transport.ManualScheduler;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes to a shard of one node, on a simulated clock that is also the shard's. */
+class ShardWriterTest {
+    private static final UUID STORE_ID = new UUID(1, 1);
+    private static final Reply REFUSAL = new Reply.Failure(Code.RESOURCE_EXHAUSTED, "a batch arrived late");
+    private static final Reply NO_LEADER = new Reply.Failure(Code.UNAVAILABLE, "no leader");
+
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final EmbeddedChannel nodeChannel = new EmbeddedChannel();
+    private final EmbeddedChannel clientChannel = new EmbeddedChannel() {
+        @Override
+        protected void handleOutboundMessage(Object frame) {
+            nodeChannel.writeInbound(frame);
+        }
+    };
+    private final List<Long> deadlines = new ArrayList<>();
+
+    @AfterEach
+    void closeChannels() {
+        clientChannel.finishAndReleaseAll();
+        nodeChannel.finishAndReleaseAll();
+    }
+
+    @Test
+    void deadlineFollowsTheSendTimeUntilTheTimeout() {
+        CompletableFuture<?> write = startWrite(0, _ -> NO_LEADER);
+
+        scheduler.advanceToMillis(11_000);
+
+        assertFailure(write, Code.UNAVAILABLE, "timed out");
+        assertThat(deadlines).startsWith(5000L, 5075L, 5150L).isSorted().endsWith(9500L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {150, 700, 2000, 2900})
+    void slowWriterChangesAnEntityThatOthersKeepChanging(long delayMillis) {
+        CompletableFuture<?> write = startWrite(delayMillis, this::commitUnlessLate);
+
+        scheduler.advanceToMillis(15_000);
+
+        assertThat(write).isCompleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3000, 6000, 9000})
+    void writeOutlastsAnOutageAlthoughOthersChangeItsEntity(long outageMillis) {
+        CompletableFuture<?> write =
+                startWrite(1, deadline -> getNowMillis() < outageMillis ? NO_LEADER : commitUnlessLate(deadline));
+
+        scheduler.advanceToMillis(outageMillis + 1000);
+
+        assertThat(write).isCompleted();
+    }
+
+    @Test
+    void writeThatIsAlwaysRefusedFailsAfterItsLastDeadline() {
+        CompletableFuture<Long> failureMillis = startWrite(1, _ -> REFUSAL).handle((_, _) -> getNowMillis());
+
+        scheduler.advanceToMillis(21_000);
+
+        assertThat(failureMillis.resultNow()).isGreaterThan(deadlines.getLast());
+    }
+
+    private long getNowMillis() {
+        return NANOSECONDS.toMillis(scheduler.getNanoTime());
+    }
+
+    private Reply commitUnlessLate(long deadlineMillis) {
+        return getNowMillis() - (deadlineMillis - ChangeBatch.LIFETIME_MILLIS) > 100
+                ? REFUSAL
+                : new Reply.Committed(1, List.of());
+    }
+
+    /** Each copy of the batch reaches the node after {@code delayMillis}, and gets the reply for its deadline. */
+    private CompletableFuture<?> startWrite(long delayMillis, LongFunction<Reply> replyFunction) {
+        NodeConnection connection =
+                new NodeConnection(HostAndPort.fromParts("node", 1), clientChannel, scheduler::getNanoTime);
+        clientChannel.pipeline().addLast(connection);
+        StoreFrameDecoder.install(nodeChannel, () -> 1024, new SimpleChannelInboundHandler<Envelope>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, Envelope request) {
+                if (request.message() instanceof Request.Write(byte[] batch)) {
+                    long deadline = ChangeBatch.decode(ByteBuffer.wrap(batch)).deadlineMillis();
+                    deadlines.add(deadline);
+                    scheduler.schedule(
+                            MILLISECONDS.toNanos(delayMillis), () -> sendReply(request, replyFunction.apply(deadline)));
+                } else {
+                    scheduler.execute(() -> sendReply(request, createStatus()));
+                }
+            }
+        });
+        ConnectionPool pool = new ConnectionPool(
+                scheduler,
+                _ -> connection.sendRequest(new Request.ReadStatus()).thenApply(_ -> connection),
+                List.of(connection.getAddress()),
+                STORE_ID);
+        pool.refreshConnections();
+        scheduler.advanceToMillis(0);
+        return new ShardWriter(0, pool, scheduler).commitBatches(List.of(new ShardWriter.Batch(List.of(), List.of())));
+    }
+
+    private void sendReply(Envelope request, Reply reply) {
+        clientChannel.writeInbound(new Envelope(request.requestId(), reply));
+    }
+
+    private Reply createStatus() {
+        return new Reply.Status(
+                new NodeStatus(
+                        STORE_ID, 1, 0, 1, NodeStatus.RaftRole.LEADER, true, true, true, 1, 1, 1, 0L, "", List.of()),
+                getNowMillis());
+    }
+}
