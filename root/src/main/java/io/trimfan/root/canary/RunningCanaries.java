@@ -14,6 +14,7 @@ import java.util.Map;
 public final class RunningCanaries {
     private volatile Map<String, RunningCanary> canaryByModel = Map.of();
     private volatile Map<String, String> stableVersionByModel = Map.of();
+    private volatile Map<String, List<String>> versionsInUseByModel = Map.of();
 
     public synchronized void updateDeployments(List<Deployment> deployments) {
         ImmutableMap.Builder<String, RunningCanary> updated = ImmutableMap.builder();
@@ -30,6 +31,8 @@ public final class RunningCanaries {
                                 !stableVersionByModel.containsKey(model)));
             }
         }
+        versionsInUseByModel =
+                deployments.stream().collect(toUnmodifiableMap(Deployment::model, Deployment::listVersionsInUse));
         // In this order, a request that no longer sees a promoted canary sees it as stable.
         stableVersionByModel =
                 deployments.stream().collect(toUnmodifiableMap(Deployment::model, Deployment::stableVersion));
@@ -43,6 +46,12 @@ public final class RunningCanaries {
                 ? Map.of()
                 : new HashMap<>(
                         Maps.transformValues(canaries, canary -> new CanaryAssignment(canary, userId, requestId)));
+    }
+
+    /** Whether {@code model} is deployed, and {@code version} is neither live nor a rollback target, as after its rollback. */
+    public boolean isWithdrawnVersion(String model, String version) {
+        List<String> versions = versionsInUseByModel.getOrDefault(model, List.of());
+        return !versions.isEmpty() && !versions.contains(version);
     }
 
     public boolean isStableVersion(String model, String version) {

@@ -326,9 +326,7 @@ final class PartitionCall implements Attempt.Listener {
                 return false;
             }
         }
-        return attempts.size() < MAX_ATTEMPT_COUNT
-                && target.acceptsModel(
-                        requireNonNull(connection.getAnnouncement()).model());
+        return attempts.size() < MAX_ATTEMPT_COUNT && target.acceptsConnection(connection);
     }
 
     private @Nullable Attempt findLatestPendingAttempt() {

@@ -61,7 +61,7 @@ record PartitionTarget(
                 : connection.getDefaultVersion();
     }
 
-    /** Prefers a replica with the user's version, then one with the assigned model. Any other's scores are better than none. */
+    /** Prefers a replica with the user's version, then one with a current version of the assigned model. Any other's scores are better than none. */
     @Nullable
     LeafConnection selectConnection(
             ReplicaSet replicas,
@@ -73,7 +73,7 @@ record PartitionTarget(
                 ? null
                 : replicas.selectConnection(filter.and(this::hasUserVersion), avoidedLeafIds, seed, nowNanos);
         if (connection == null) {
-            connection = replicas.selectConnection(filter.and(this::hasAssignedModel), avoidedLeafIds, seed, nowNanos);
+            connection = replicas.selectConnection(filter.and(this::isUpToDate), avoidedLeafIds, seed, nowNanos);
         }
         return connection != null ? connection : replicas.selectConnection(filter, avoidedLeafIds, seed, nowNanos);
     }
@@ -88,9 +88,19 @@ record PartitionTarget(
 
     boolean hasUserVersion(LeafConnection connection) {
         String userVersion = getUserVersion();
-        return hasAssignedModel(connection)
+        return isUpToDate(connection)
                 && (userVersion == null
                         || userVersion.equals(selectVersion(connection).version()));
+    }
+
+    /** A leaf follows only its assigned model's deployment, so it would serve a withdrawn version of another model for good. */
+    boolean acceptsConnection(LeafConnection connection) {
+        return acceptsModel(connection.getDefaultVersion().model())
+                && (hasAssignedModel(connection) || !connection.hasWithdrawnVersion());
+    }
+
+    private boolean isUpToDate(LeafConnection connection) {
+        return hasAssignedModel(connection) && !connection.hasWithdrawnVersion();
     }
 
     private boolean hasAssignedModel(LeafConnection connection) {

@@ -111,6 +111,12 @@ public final class LeafConnection implements LinkListener {
                 : requireNonNull(announcement);
     }
 
+    /** Whether the leaf, which must be serving, has not followed the rollback of its default version. */
+    public boolean hasWithdrawnVersion() {
+        Announcement version = getDefaultVersion();
+        return context.view().getCanaries().isWithdrawnVersion(version.model(), version.version());
+    }
+
     /** Returns the canary by user that the leaf has loaded, and scores when a frame names it. */
     public @Nullable Announcement getCanaryVersion() {
         return canaryVersion;

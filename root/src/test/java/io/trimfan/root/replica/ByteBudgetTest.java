@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ByteBudgetTest {
     private static final int REQUIRED_BYTES = 100_000;
@@ -88,6 +89,25 @@ class ByteBudgetTest {
             }
         }
         assertThat(sentTotal / requiredTotal).isBetween(1.02, 1.1);
+    }
+
+    @Test
+    @ExpectedToFail("K434: the budget does not count the 22 bytes of each TLS record")
+    void hedgesOfSmallRequestsKeepTheBoundWithTls() {
+        int requiredBytes = 1024;
+        int requestCount = 1000;
+        long frameCount = 0;
+        for (int index = 0; index < 2 * requestCount; index++) {
+            ByteBudget.Account account = budget.openAccount(/* firstRouting= */ index % 2 == 0, 0);
+            if (account.isFirstRouting() || account.tryReserveFrames(requiredBytes, requiredBytes)) {
+                account.recordFrame(requiredBytes, requiredBytes);
+                frameCount++;
+            }
+            account.close();
+        }
+
+        assertThat(frameCount * (requiredBytes + ByteBudget.FRAME_HEADER_BYTES + 22.0))
+                .isLessThanOrEqualTo(1.1 * requestCount * requiredBytes);
     }
 
     private void sendSmallFrame(int requiredBytes) {

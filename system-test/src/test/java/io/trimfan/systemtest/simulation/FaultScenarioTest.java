@@ -564,6 +564,50 @@ class FaultScenarioTest {
     }
 
     @Test
+    void replicaThatFollowedARollbackAnswersInsteadOfOneThatCannot() {
+        String firstVersion = promoteNewVersion("click");
+        cluster.getLeafProcess("p1-1").registryReachable = false;
+        cluster.registry.startUserCanary(
+                "click", Canary.selectUsers(cluster.registry.publishVersion("click", _ -> true), 5, Canary.Mode.USERS));
+        cluster.events.advanceMillis(2000);
+        cluster.registry.rollBack("click", firstVersion);
+        cluster.events.advanceMillis(8000);
+
+        assertThat(cluster.runTraffic(1000))
+                .isNotEmpty()
+                .allMatch(CheckedRequest::isComplete)
+                .flatExtracting(ScoreResult::results)
+                .filteredOn(result -> result.model().equals("click"))
+                .extracting(PartitionResult::version)
+                .containsOnly(firstVersion);
+    }
+
+    @Test
+    void reassignedPartitionDoesNotAnswerWithAVersionThatWasRolledBack() {
+        String firstVersion = promoteNewVersion("click");
+        cluster.getLeafProcess("p1-0").registryReachable = false;
+        cluster.getLeafProcess("p1-1").registryReachable = false;
+        cluster.registry.assignModel("share", List.of("p1"));
+        cluster.events.advanceMillis(2000);
+        cluster.registry.rollBack("click", firstVersion);
+        cluster.events.advanceMillis(8000);
+
+        assertThat(cluster.runTraffic(1000))
+                .extracting(ScoreResult::missingPartitions)
+                .containsOnly(List.of(new MissingPartition("p1", Reason.UNAVAILABLE)));
+    }
+
+    /** Returns the previous stable version. */
+    private String promoteNewVersion(String model) {
+        String previousVersion =
+                cluster.registry.getState().deployments().get(model).stableVersion();
+        cluster.registry.startCanary(model, cluster.registry.publishVersion(model, _ -> true), 100);
+        cluster.registry.promoteCanary(model);
+        cluster.events.advanceMillis(8000);
+        return previousVersion;
+    }
+
+    @Test
     void replicaWithTheAssignedModelAnswersInsteadOfOneThatCannotLoadIt() {
         cluster.getLeafProcess("p1-1").registryReachable = false;
         cluster.registry.assignModel("share", List.of("p1"));
