@@ -5,14 +5,22 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells whether two paths show which file is newer: by a timestamp that starts with its year, or by one sequence number. */
 final class NameAge {
@@ -25,8 +33,12 @@ final class NameAge {
     private static final Pattern UTC_OFFSET =
             Pattern.compile("\\+\\d\\d(:?\\d\\d)?|(?<=(:\\d\\d|T\\d{4,6})(\\.\\d{1,9})?)-\\d\\d(:?\\d\\d)?"
                     + "|(?<=\\d |T\\d\\d-\\d\\d(-\\d\\d)?)-\\d\\d:?\\d\\d(?!\\d)");
-    /** After a timestamp, whatever separators that has. */
-    private static final Pattern NEGATIVE_UTC_OFFSET = Pattern.compile("_?-(0[1-9]|1[0-2])\\D?(00|30|45)(?!\\d)");
+    /** After a timestamp, whatever separators that has, and after its fraction or the name of its reference zone. */
+    private static final Pattern NEGATIVE_UTC_OFFSET = Pattern.compile(
+            "(?:[_.,]\\d{3,9})?(?:[-_ .]?(?i:GMT|UTC))?(?<offset>_?-(0[1-9]|1[0-2])\\D?(00|30|45))(?!\\d)");
+
+    /** It may as well be a sequence number. */
+    private static final Pattern NEGATIVE_HOURS = Pattern.compile("-(?<hours>\\d\\d?)(00)?(?!\\d)");
 
     private static final Pattern TWELVE_HOUR_CLOCK = Pattern.compile("(?i)\\d[\\h_.-]?[ap]\\.?m(?![a-z])");
     private static final Pattern MONTH_NAME =
@@ -44,6 +56,7 @@ final class NameAge {
             + ")?|1\\d{9}(\\d{3}){0,2})(?!\\d)");
 
     private static final int FULL_DATE_LENGTH = "YYYYMMDD".length();
+    private static final String DATE_AND_HOUR_PATTERN = "uuuuMMddHH";
 
     /** Its digits can resemble a timestamp. */
     private static final Pattern RANDOM_TEXT =
@@ -119,7 +132,7 @@ final class NameAge {
     /** Whether the names have different offsets, and dates that are less than two days apart. */
     private static boolean mayUtcOffsetsReverseOrder(String name, String otherName) {
         if (listUtcOffsets(name).equals(listUtcOffsets(otherName))) {
-            return false;
+            return mayBeInRepeatedHour(name, otherName);
         }
         List<Long> days = Stream.of(name, otherName)
                 .flatMap(text -> listTimestamps(text, FULL_DATE_LENGTH).stream().limit(1))
@@ -131,13 +144,49 @@ final class NameAge {
         return days.size() < 2 || days.getLast() - days.getFirst() < 2;
     }
 
+    /** Whether some time zone set its clocks back in the hour of both names, from the number in {@code otherName} to that in {@code name}. */
+    private static boolean mayBeInRepeatedHour(String name, String otherName) {
+        OffsetDateTime hour = findOffsetHour(name);
+        OffsetDateTime otherHour = findOffsetHour(otherName);
+        if (hour == null
+                || otherHour == null
+                || !hour.toLocalDateTime().equals(otherHour.toLocalDateTime())
+                || !hour.minusHours(1).isEqual(otherHour)) {
+            return false;
+        }
+        List<ZoneOffset> offsets = List.of(otherHour.getOffset(), hour.getOffset());
+        return ZoneId.getAvailableZoneIds().stream()
+                .map(zone -> ZoneId.of(zone).getRules().getValidOffsets(hour.toLocalDateTime()))
+                .anyMatch(offsets::equals);
+    }
+
+    /** Returns the hour of the first timestamp that has one, with the next negative number as its UTC offset, or null. */
+    private static @Nullable OffsetDateTime findOffsetHour(String name) {
+        for (MatchResult timestamp : TIMESTAMP.matcher(name).results().toList()) {
+            List<String> digits = listTimestamps(timestamp.group(), DATE_AND_HOUR_PATTERN.length());
+            Matcher offset = NEGATIVE_HOURS.matcher(name).region(timestamp.end(), name.length());
+            if (!digits.isEmpty() && offset.find()) {
+                try {
+                    return LocalDateTime.parse(
+                                    digits.getFirst().substring(0, DATE_AND_HOUR_PATTERN.length()),
+                                    DateTimeFormatter.ofPattern(DATE_AND_HOUR_PATTERN, Locale.ROOT))
+                            .atOffset(ZoneOffset.ofHours(-Integer.parseInt(offset.group("hours"))));
+                } catch (DateTimeException _) {
+                    // The timestamp is a Unix time, or the number is too large for an offset.
+                    return null;
+                }
+            }
+        }
+        return null;
+    }
+
     private static List<String> listUtcOffsets(String name) {
         Stream<String> negativeOffsets = TIMESTAMP
                 .matcher(name)
                 .results()
                 .map(timestamp -> NEGATIVE_UTC_OFFSET.matcher(name).region(timestamp.end(), name.length()))
                 .filter(Matcher::lookingAt)
-                .map(Matcher::group);
+                .map(matcher -> matcher.group("offset"));
         return Stream.concat(listMatches(UTC_OFFSET, name).stream(), negativeOffsets)
                 .toList();
     }
