@@ -119,6 +119,11 @@ final class BackedFeatureStore implements FeatureStore {
                 .thenAccept(commit -> checkImports(imports, commit.outcomes()));
     }
 
+    @Override
+    public void setImporting(boolean importing) {
+        backend.setImporting(importing);
+    }
+
     private static void checkImports(List<EntityChange> imports, List<ChangeOutcome> outcomes) {
         for (int index = 0; index < imports.size(); index++) {
             if (outcomes.get(index) != ChangeOutcome.APPLIED_TO_ABSENT) {

@@ -115,6 +115,12 @@ public interface FeatureStore extends AutoCloseable {
      */
     CompletableFuture<?> importEntities(List<GroupLayout> layouts, List<EntityChange> imports);
 
+    /**
+     * Blocks until an empty SQLite store is durably marked as being filled by this instance, or is no longer marked. Every
+     * other instance refuses to read or write a marked store, also after this process has ended. Other kinds of store have no such mark.
+     */
+    void setImporting(boolean importing);
+
     /** Blocks until the scan has its snapshot, which includes every acknowledged write. */
     StoreScan openScan();
 

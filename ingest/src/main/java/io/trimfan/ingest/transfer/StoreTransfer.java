@@ -87,6 +87,7 @@ public final class StoreTransfer {
             LongAccumulator firstExpiryMillis = new LongAccumulator(Math::min, StoredEntity.NEVER);
             EntityCounts counts;
             try (StoreScan scan = source.get()) {
+                target.setImporting(true);
                 counts = importEntities(scan, target, firstExpiryMillis);
             }
             // Both stores keep expiring rows, so they are compared as they will be at a time after both scans.
@@ -105,6 +106,7 @@ public final class StoreTransfer {
                             targetUri);
                 }
             }
+            target.setImporting(false);
             // Until now, the server lacked rows that the registry may remember at its address.
             if (tracker != null && isNewServer) {
                 tracker.startNewHistory();

@@ -104,6 +104,47 @@ class StoreTransferTest {
     }
 
     @Test
+    void unfinishedTargetIsNeitherReadNorWritten() {
+        try (FeatureStore earlierClient = FeatureStore.open(getUri("target"))) {
+            AtomicInteger scanCount = new AtomicInteger();
+            Supplier<StoreScan> failingSource = () -> {
+                if (scanCount.incrementAndGet() == 2) {
+                    throw new IllegalStateException("interrupted");
+                }
+                return source.openScan();
+            };
+            assertThatThrownBy(() -> StoreTransfer.fillStore(failingSource, getUri("target"), Credentials.NONE))
+                    .hasMessage("interrupted");
+
+            try (FeatureStore laterClient = FeatureStore.open(getUri("target"))) {
+                assertFailure(laterClient.fetchRows(CANDIDATE, new long[] {1}), Code.UNAVAILABLE, "has not finished");
+                assertThatThrownBy(() -> laterClient.openScan().close()).hasMessageContaining("has not finished");
+            }
+            assertFailure(earlierClient.fetchRows(CANDIDATE, new long[] {1}), Code.UNAVAILABLE, "has not finished");
+            assertFailure(
+                    earlierClient.writeRows(CANDIDATE, createWrites(100, 1, createGroup("tags", 1))),
+                    Code.UNAVAILABLE,
+                    "has not finished");
+        }
+    }
+
+    @Test
+    void unreadableSourceLeavesTheTargetUsable() {
+        try (FeatureStore earlierClient = FeatureStore.open(getUri("target"))) {
+            assertThatThrownBy(() -> StoreTransfer.copyStores(
+                            List.of(getUri("missing")), Credentials.NONE, getUri("target"), Credentials.NONE))
+                    .hasMessageContaining("missing");
+            assertThat(awaitResult(earlierClient.fetchRows(CANDIDATE, new long[] {1})))
+                    .containsOnlyNulls();
+
+            var _ = moveSource("target");
+
+            assertThat(awaitResult(earlierClient.fetchRows(CANDIDATE, new long[] {1})))
+                    .doesNotContainNull();
+        }
+    }
+
+    @Test
     void copyFailsIfTheSourceChangesDuringItsLastScan() {
         AtomicInteger scanCount = new AtomicInteger();
         Supplier<StoreScan> changingSource = () -> {

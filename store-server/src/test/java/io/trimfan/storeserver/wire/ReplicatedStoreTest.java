@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The contract of every store, on two shards of real nodes. */
 class ReplicatedStoreTest extends FeatureStoreContract {
@@ -128,6 +129,22 @@ class ReplicatedStoreTest extends FeatureStoreContract {
                 index = page.lastIndex();
             }
         });
+    }
+
+    @Test
+    @ExpectedToFail("K426: the replicated store has no mark of an unfinished import")
+    void unfinishedImportIsNotRead() {
+        try (FeatureStore source = FeatureStore.open("sqlite:" + directory.resolve("source"))) {
+            awaitResult(source.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags"))));
+            store.setImporting(true);
+            try (StoreScan scan = source.openScan()) {
+                importEntities(scan, store);
+            }
+        }
+
+        try (FeatureStore reader = FeatureStore.open(nodes.getUri())) {
+            assertFailure(reader.fetchRows(CANDIDATE, new long[] {2}), Code.UNAVAILABLE, "has not finished");
+        }
     }
 
     @Test

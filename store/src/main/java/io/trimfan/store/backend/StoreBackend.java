@@ -65,6 +65,9 @@ public interface StoreBackend extends AutoCloseable {
 
     StoreScan openScan();
 
+    /** See {@link io.trimfan.store.FeatureStore#setImporting}. */
+    default void setImporting(boolean importing) {}
+
     /** Blocks until the store durably has a {@link WriteFence}, or none of {@code ownerId}. Returns whether it had one. */
     boolean setFenced(boolean fenced, long ownerId);
 

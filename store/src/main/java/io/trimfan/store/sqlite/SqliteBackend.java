@@ -70,6 +70,9 @@ public final class SqliteBackend implements StoreBackend {
                         Code.UNAVAILABLE, "the feature store is closed or has %d reads queued", MAX_QUEUED_READS);
             });
 
+    /** Whether this instance has started an import. The file's mark of an unfinished one does not apply to it. */
+    private volatile boolean isImporting;
+
     private SqliteBackend(Path file, Queue<SqliteConnection> connections) throws IOException {
         this.file = file;
         openFiles = SqliteFiles.identify(file);
@@ -132,12 +135,39 @@ public final class SqliteBackend implements StoreBackend {
         }
     }
 
+    @Override
+    public void setImporting(boolean importing) {
+        try (SqliteConnection connection = openConnection()) {
+            if (importing) {
+                isImporting = true;
+                connection.startImport();
+            } else {
+                connection.finishImport();
+            }
+            openFiles.checkUnchanged();
+        } catch (SQLException e) {
+            throw StoreFutures.translateFailure(e);
+        }
+    }
+
+    private SqliteConnection openConnection() throws SQLException {
+        openFiles.checkUnchanged();
+        return SqliteConnection.open(file);
+    }
+
+    private void checkComplete(SqliteConnection connection) throws SQLException {
+        if (!isImporting) {
+            connection.checkNotImporting();
+        }
+    }
+
     private <T> CompletableFuture<T> submitQuery(Query<T> query) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     SqliteConnection connection = idleReadConnections.remove();
                     try {
                         openFiles.checkUnchanged();
+                        checkComplete(connection);
                         return query.execute(connection);
                     } catch (SQLException e) {
                         throw handleFailure(connection, e);
@@ -163,6 +193,9 @@ public final class SqliteBackend implements StoreBackend {
     @Override
     public StoreScan openScan() {
         try {
+            try (SqliteConnection connection = openConnection()) {
+                checkComplete(connection);
+            }
             return new SqliteScan(connectFile());
         } catch (SQLException e) {
             throw StoreFutures.translateFailure(e);
@@ -175,6 +208,7 @@ public final class SqliteBackend implements StoreBackend {
         try {
             openFiles.checkUnchanged();
             writeConnection.runTransaction(() -> {
+                checkComplete(writeConnection);
                 if (writeConnection.isFenced()) {
                     throw WriteFence.createRefusal();
                 }

@@ -33,6 +33,10 @@ import org.sqlite.SQLiteErrorCode;
 /** The schema and SQL of the SQLite store. One thread uses a connection at a time. */
 final class SqliteConnection implements AutoCloseable {
     private static final int SCHEMA_VERSION = 1;
+
+    /** Replaces the schema version until a restore or copy has been verified, so that earlier releases refuse the file too. */
+    private static final int IMPORTING_VERSION = -1;
+
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration LOCK_RETRY_INTERVAL = Duration.ofMillis(20);
 
@@ -73,10 +77,7 @@ final class SqliteConnection implements AutoCloseable {
     }
 
     private void prepareSchema(Path file) throws SQLException {
-        int version;
-        try (ResultSet result = prepareStatement("PRAGMA user_version").executeQuery()) {
-            version = result.getInt(1);
-        }
+        int version = readVersion();
         if (version == 0) {
             enableWal();
             runTransaction(() -> {
@@ -85,9 +86,12 @@ final class SqliteConnection implements AutoCloseable {
                     executeSql("CREATE TABLE IF NOT EXISTS " + getTable(scope)
                             + " (id INTEGER PRIMARY KEY, row BLOB NOT NULL)");
                 }
-                executeSql("PRAGMA user_version = " + SCHEMA_VERSION);
+                // Another process may have created the schema and started an import meanwhile.
+                if (readVersion() == 0) {
+                    executeSql("PRAGMA user_version = " + SCHEMA_VERSION);
+                }
             });
-        } else if (version != SCHEMA_VERSION) {
+        } else if (version != SCHEMA_VERSION && version != IMPORTING_VERSION) {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION,
                     "SQLite feature store %s has schema version %d, expected %d",
@@ -112,6 +116,45 @@ final class SqliteConnection implements AutoCloseable {
                     + " (id INTEGER PRIMARY KEY, metadata BLOB NOT NULL, expiry_ms INTEGER NOT NULL)");
             executeSql("CREATE INDEX IF NOT EXISTS %1$s_by_expiry ON %1$s (expiry_ms)".formatted(table));
         }
+    }
+
+    private int readVersion() throws SQLException {
+        try (ResultSet result = prepareStatement("PRAGMA user_version").executeQuery()) {
+            return result.getInt(1);
+        }
+    }
+
+    void checkNotImporting() throws SQLException {
+        if (readVersion() == IMPORTING_VERSION) {
+            throw new SQLException(
+                    "a restore or copy into it has not finished, so it may lack rows. Wait for that command. If it has failed"
+                            + " or was killed, stop the processes that use the store, delete the file with its -wal and -shm files, and repeat the command");
+        }
+    }
+
+    /** Only an empty store is marked, so that the advice to delete a marked one loses no acknowledged write. */
+    void startImport() throws SQLException {
+        runTransaction(() -> {
+            checkNotImporting();
+            if (isFenced()) {
+                throw WriteFence.createRefusal();
+            }
+            for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
+                String sql = "SELECT 1 FROM " + getTable(scope) + " UNION ALL SELECT 1 FROM " + getMetadataTable(scope);
+                try (ResultSet result = prepareStatement(sql).executeQuery()) {
+                    if (result.next()) {
+                        throw new TrimfanException(
+                                Code.FAILED_PRECONDITION,
+                                "another client wrote to the target; stop all writers, and repeat this with a new, empty target");
+                    }
+                }
+            }
+            executeSql("PRAGMA user_version = " + IMPORTING_VERSION);
+        });
+    }
+
+    void finishImport() throws SQLException {
+        runTransaction(() -> executeSql("PRAGMA user_version = " + SCHEMA_VERSION));
     }
 
     // This statement upgrades a read lock, so SQLite ignores the busy timeout when two processes create the file.
