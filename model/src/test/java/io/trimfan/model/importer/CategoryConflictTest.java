@@ -154,6 +154,18 @@ class CategoryConflictTest {
         assertThat(shifted.findConflict("count", original)).isNull();
     }
 
+    @Test
+    @ExpectedToFail("K413: an ordered category with changed codes beside an integer column gives the same files")
+    void listOfUnreadStringFeatureIsNotComparedForCountWithAsManyCodes() {
+        Catalog catalog = Catalog.of(List.of(Feature.of("language", Scope.CANDIDATE, ValueType.STRING)));
+        String model =
+                "tree\nfeature_names=count language\nfeature_infos=[0:3] %s\nend of trees\npandas_categorical:[[%s]]\n";
+        StringCategories original = readModel(model.formatted("-1:0:1:2", "'en','es','fr','zu'"), catalog);
+        StringCategories shifted = readModel(model.formatted("-1:0:1:2:3", "'de','en','es','fr','zu'"), catalog);
+
+        assertThat(shifted.findConflict("count", original)).isNull();
+    }
+
     /** {@code media} is an ordered category whose last category is unused. {@code language} had integers in training. */
     private static Conflict findConflictBesideUnreadColumn(String languageRange) {
         Catalog catalog = Catalog.of(List.of(
