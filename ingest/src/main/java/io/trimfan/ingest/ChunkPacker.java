@@ -16,7 +16,8 @@ import io.trimfan.ingest.EventOptions.Operation;
 import io.trimfan.ingest.file.FeatureFileReader.Chunk;
 import io.trimfan.ingest.file.RowError;
 import io.trimfan.ingest.file.RowSink;
-import io.trimfan.store.EntityEvent;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,22 +27,25 @@ final class ChunkPacker implements RowSink {
     /** An invalid row that follows {@code precedingEventCount} valid rows of its chunk. */
     record InvalidRow(int precedingEventCount, RowError error) {}
 
-    record PackedChunk(List<EntityEvent> events, List<InvalidRow> invalidRows) {}
+    record PackedChunk(List<InputEvent> events, List<InvalidRow> invalidRows) {}
 
     /** What a decoder substitutes for malformed input. */
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
+    private static final int NANOS_PER_MILLISECOND = 1_000_000;
 
     private final LoadSchema schema;
     private final List<String> slotNames;
     private final EventOptions options;
     private final EventBuilder builder;
     private final int[] lastRowNumberBySlot;
-    private final List<EntityEvent> events = new ArrayList<>();
+    private final List<InputEvent> events = new ArrayList<>();
     private final List<InvalidRow> invalidRows = new ArrayList<>();
     private final List<String> skippedKeys = new ArrayList<>();
     private int rowNumber = 1;
     private long entityId;
     private long eventTimeMillis;
+    private int nanoOfMillisecond;
 
     private ChunkPacker(LoadSchema schema) {
         this.schema = schema;
@@ -92,6 +96,7 @@ final class ChunkPacker implements RowSink {
         } else if (schema.isEventTime(slot)) {
             claimSlot(slot);
             eventTimeMillis = EventTimes.checkMillis(value, slotNames.get(slot));
+            nanoOfMillisecond = 0;
         } else {
             Target target = claimFeature(slot, "an integer");
             target.writer().setLong(target.featureIndex(), value);
@@ -120,7 +125,9 @@ final class ChunkPacker implements RowSink {
         if (slot == ID_SLOT) {
             setLong(slot, ValueJson.parseEntityId(text, slotNames.get(ID_SLOT)));
         } else if (schema.isEventTime(slot)) {
-            setLong(slot, EventTimes.parseMillis(text, slotNames.get(slot)));
+            Instant time = EventTimes.parseInstant(text, slotNames.get(slot));
+            setLong(slot, time.toEpochMilli());
+            nanoOfMillisecond = time.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MILLISECOND;
         } else if (options.operation() == Operation.UPDATE && text.equalsIgnoreCase("NaN")) {
             setNull(slot);
         } else if (!schema.getFeature(slot).isString()) {
@@ -220,7 +227,7 @@ final class ChunkPacker implements RowSink {
             checkGroupsNamed();
         }
         skippedKeys.clear();
-        events.add(builder.finishEvent(entityId, eventTimeMillis));
+        events.add(new InputEvent(builder.finishEvent(entityId, eventTimeMillis), nanoOfMillisecond));
         rowNumber++;
     }
 

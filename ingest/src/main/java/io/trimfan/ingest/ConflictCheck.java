@@ -53,15 +53,18 @@ final class ConflictCheck implements Closeable {
     }
 
     /** Must be called in reading order. */
-    void addRows(int fileIndex, List<EntityEvent> rows) throws IOException {
-        for (EntityEvent row : rows) {
+    void addRows(int fileIndex, List<InputEvent> rows) throws IOException {
+        for (InputEvent input : rows) {
+            EntityEvent row = input.event();
             if (row instanceof EntityWrite write) {
                 Hasher hasher = Hashing.murmur3_128().newHasher();
                 write.groups().forEach(group -> hasher.putBytes(group.bytes()));
                 addDigest(
                         new RowKey(row.id(), ALL_FEATURES),
                         new RowDigest(
-                                fileIndex, row.eventTimeMillis(), hasher.hash().asLong()));
+                                fileIndex,
+                                input.getEventTimeNanos(),
+                                hasher.hash().asLong()));
             } else if (row instanceof EntityUpdate update) {
                 for (Map<String, FeatureValue> values : update.valuesByGroup().values()) {
                     for (Map.Entry<String, FeatureValue> entry : values.entrySet()) {
@@ -69,7 +72,7 @@ final class ConflictCheck implements Closeable {
                                 numberByFeatureName.computeIfAbsent(entry.getKey(), _ -> numberByFeatureName.size());
                         addDigest(
                                 new RowKey(row.id(), featureNumber),
-                                new RowDigest(fileIndex, row.eventTimeMillis(), hashValue(entry.getValue())));
+                                new RowDigest(fileIndex, input.getEventTimeNanos(), hashValue(entry.getValue())));
                     }
                 }
             }
@@ -125,10 +128,10 @@ final class ConflictCheck implements Closeable {
     private static void mergeDigest(List<RowDigest> digests, RowDigest digest) {
         if (!digests.isEmpty()) {
             RowDigest last = digests.getLast();
-            if (digest.eventTimeMillis() < last.eventTimeMillis()) {
+            if (digest.eventTimeNanos() < last.eventTimeNanos()) {
                 return;
             }
-            if (digest.eventTimeMillis() > last.eventTimeMillis()) {
+            if (digest.eventTimeNanos() > last.eventTimeNanos()) {
                 digests.clear();
             } else if (digest.fileIndex() == last.fileIndex()) {
                 digests.removeLast();

@@ -31,7 +31,7 @@ final class DigestBuckets implements Closeable {
         }
     }
 
-    record RowDigest(int fileIndex, long eventTimeMillis, long valueHash) {
+    record RowDigest(int fileIndex, long eventTimeNanos, long valueHash) {
         static RowDigest readFrom(DataInputStream input) throws IOException {
             return new RowDigest(input.readInt(), input.readLong(), input.readLong());
         }
@@ -85,7 +85,7 @@ final class DigestBuckets implements Closeable {
         bucket.output.writeLong(key.id());
         bucket.output.writeInt(key.featureNumber());
         bucket.output.writeInt(digest.fileIndex());
-        bucket.output.writeLong(digest.eventTimeMillis());
+        bucket.output.writeLong(digest.eventTimeNanos());
         bucket.output.writeLong(digest.valueHash());
         bucket.digestCount++;
     }

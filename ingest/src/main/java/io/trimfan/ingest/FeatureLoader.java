@@ -33,6 +33,8 @@ public final class FeatureLoader {
     private final Set<GroupLayout> updatedLayouts = ConcurrentHashMap.newKeySet();
     private final @Nullable BulkWriter writer;
     private final @Nullable RateLimiter rateLimiter;
+    private final StaleEventFilter staleEventFilter = new StaleEventFilter();
+    private long filteredRowCount;
 
     private FeatureLoader(Catalog catalog, LoadOptions options, @Nullable FeatureStore store, LoadRate rate) {
         this.options = options;
@@ -72,7 +74,7 @@ public final class FeatureLoader {
         long startNanos = System.nanoTime();
         Set<String> errors = new LinkedHashSet<>();
         RowPipeline pipeline = new RowPipeline(options, schema, listener, (_, rows) -> writeRows(rows));
-        try {
+        try (staleEventFilter) {
             if (!options.lastFileWins() && ConflictCheck.isRequired(files)) {
                 checkNoConflict(files, errors);
             }
@@ -88,7 +90,7 @@ public final class FeatureLoader {
             } catch (TrimfanException e) {
                 errors.add(String.valueOf(e.getMessage()));
             }
-            unconfirmedRowCount = writer.getSubmittedRowCount() - countRows(_ -> true);
+            unconfirmedRowCount = writer.getSubmittedRowCount() + filteredRowCount - countRows(_ -> true);
         }
         return new LoadSummary(
                 schema.getLayouts().stream()
@@ -149,13 +151,19 @@ public final class FeatureLoader {
         }
     }
 
-    private void writeRows(List<EntityEvent> rows) {
-        for (EntityEvent row : rows) {
-            if (row instanceof EntityUpdate update) {
+    private void writeRows(List<InputEvent> inputRows) {
+        for (InputEvent row : inputRows) {
+            if (row.event() instanceof EntityUpdate update) {
                 updatedLayouts.addAll(update.valuesByGroup().keySet());
             }
         }
         if (writer == null) {
+            return;
+        }
+        List<EntityEvent> rows = staleEventFilter.removeStaleValues(inputRows);
+        outcomes.addStaleRows(inputRows.size() - rows.size());
+        filteredRowCount += inputRows.size() - rows.size();
+        if (rows.isEmpty()) {
             return;
         }
         if (rateLimiter == null) {

@@ -22,6 +22,13 @@ final class OutcomeCounts {
         }
     }
 
+    /** Counts rows that were not sent, because the load has newer ones. */
+    void addStaleRows(int rowCount) {
+        if (rowCount > 0) {
+            countByOutcome.merge(ChangeOutcome.STALE_EVENT, (long) rowCount, Long::sum);
+        }
+    }
+
     private void collectOldestWrite() {
         pendingOutcomes.remove().join().forEach(outcome -> countByOutcome.merge(outcome, 1L, Long::sum));
     }

@@ -9,7 +9,6 @@ import io.trimfan.ingest.ChunkPacker.PackedChunk;
 import io.trimfan.ingest.file.FeatureFileReader;
 import io.trimfan.ingest.file.FeatureFileReader.Chunk;
 import io.trimfan.ingest.file.FeatureFiles;
-import io.trimfan.store.EntityEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -29,7 +28,7 @@ final class RowPipeline {
 
     /** Receives the valid rows. */
     interface BatchConsumer {
-        void acceptRows(int fileIndex, List<EntityEvent> rows) throws IOException;
+        void acceptRows(int fileIndex, List<InputEvent> rows) throws IOException;
     }
 
     private final LoadOptions options;
@@ -118,8 +117,8 @@ final class RowPipeline {
         }
     }
 
-    private void emitRows(List<EntityEvent> rows) throws IOException {
-        for (List<EntityEvent> batch : Lists.partition(rows, MAX_ROWS_PER_BATCH)) {
+    private void emitRows(List<InputEvent> rows) throws IOException {
+        for (List<InputEvent> batch : Lists.partition(rows, MAX_ROWS_PER_BATCH)) {
             consumer.acceptRows(completedFileCount, batch);
             validRowCount += batch.size();
         }

@@ -60,6 +60,60 @@ class EventLoadTest {
         assertStoredEventTime(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"900000, 100000, false", "900000, 100000, true", "1000, 0, true", "2, 1, false"})
+    void newestRowOfAMillisecondIsStored(int newerNanos, int olderNanos, boolean isParquet) throws Exception {
+        String rows = "(1, 7, '%1$s'), (2, 6, '%2$s'), (3, 6, '%1$s'), (1, 6, '%2$s'), (2, 7, '%1$s'), (3, 7, '%1$s')"
+                .formatted(createTime(newerNanos), createTime(olderNanos));
+        Path file = isParquet
+                ? load.writeParquet(
+                        "SELECT id, age, t::TIMESTAMPTZ AS \"at\", 0.5 AS ctr_7d FROM (VALUES " + rows
+                                + ") v(id, age, t)",
+                        "zstd")
+                : load.writeText(
+                        "rows",
+                        "id,age,at,ctr_7d\n" + rows.replace("), ", ",1\n").replaceAll("[ ()']", "") + ",1");
+
+        LoadSummary summary = load.loadFile(file);
+
+        assertThat(summary.error()).isNull();
+        assertThat(summary.writtenRowCount()).isEqualTo(5);
+        assertThat(summary.unconfirmedRowCount()).isZero();
+        assertThat(summary.outcomeCounts()).containsEntry(ChangeOutcome.STALE_EVENT, 1L);
+        for (int id = 1; id <= 3; id++) {
+            assertThat(load.fetchValues(id)).containsEntry("age", FeatureValue.ofLongs(AGE, 7));
+        }
+    }
+
+    @Test
+    void updatesOfAMillisecondAreOrderedPerFeature() throws IOException {
+        load.loadText(formatRow(1, 5, timeMillis - 1));
+        load.events = new EventOptions(Operation.UPDATE, "at", NO_EVENT_TIME, null, Nulls.SKIP);
+
+        LoadSummary summary = load.loadText("id,age,ctr_7d,at\n1,9,,%s\n1,7,0.75,%s\n1,8,0.5,%s"
+                .formatted(createTime(900_000), createTime(500_000), createTime(100_000)));
+
+        assertThat(summary.outcomeCounts())
+                .isEqualTo(Map.of(ChangeOutcome.APPLIED_TO_EXISTING, 2L, ChangeOutcome.STALE_EVENT, 1L));
+        assertThat(load.fetchValues(1))
+                .isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 9), "ctr_7d", FeatureValue.ofDoubles(CTR, 0.75)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, b", "b, a"})
+    void microsecondsDecideBetweenFilesWithoutOrder(String newerName, String olderName) throws IOException {
+        load.writeText("table/" + newerName, "id,age,ctr_7d,at\n1,7,1," + createTime(900_000));
+        Path table = load.writeText("table/" + olderName, "id,age,ctr_7d,at\n1,6,1," + createTime(100_000))
+                .getParent();
+
+        assertThat(load.loadFile(table).error()).isNull();
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 7));
+    }
+
+    private Instant createTime(int nanoOfMillisecond) {
+        return Instant.ofEpochMilli(timeMillis).plusNanos(nanoOfMillisecond);
+    }
+
     private void assertStoredEventTime(long id) throws IOException {
         assertThat(load.loadText(formatRow(id, 2, timeMillis - 1)).outcomeCounts())
                 .isEqualTo(Map.of(ChangeOutcome.STALE_EVENT, 1L));

@@ -5,6 +5,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -41,15 +42,18 @@ public final class EventTimes {
 
     /** Parses milliseconds, or an ISO 8601 time with a UTC offset, in which a space may replace the T. */
     public static long parseMillis(String text, String name) {
+        return parseInstant(text, name).toEpochMilli();
+    }
+
+    /** Like {@link #parseMillis}, but keeps the fraction of a millisecond. */
+    public static Instant parseInstant(String text, String name) {
         Long millis = Longs.tryParse(text);
         try {
-            return checkMillis(
-                    millis != null
-                            ? millis
-                            : OffsetDateTime.parse(text.replace(' ', 'T'), TIME_FORMAT)
-                                    .toInstant()
-                                    .toEpochMilli(),
-                    name);
+            Instant time = millis != null
+                    ? Instant.ofEpochMilli(millis)
+                    : OffsetDateTime.parse(text.replace(' ', 'T'), TIME_FORMAT).toInstant();
+            checkMillis(time.toEpochMilli(), name);
+            return time;
         } catch (DateTimeParseException | ArithmeticException _) {
             throw invalidArgument(
                     "%s is '%.100s', expected milliseconds since the Unix epoch, or a time with a UTC offset such as 2027-01-31T09:30:00Z",

@@ -5,7 +5,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -42,16 +43,16 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
         return isAlwaysNull ? ofStrings() : null;
     }
 
-    /** Returns the type that reads a timestamp as milliseconds since the Unix epoch, or null if it has no time zone. */
+    /** Returns the type that reads a timestamp as an event time with its full precision, or null if it has no time zone. */
     static @Nullable ParquetType findInstantType(SchemaElement leaf) {
         if (leaf.getType() == Type.INT96) {
             // Spark's default: nanoseconds of the day, and then the Julian day.
-            return ofIntegers(ValueType.INT64, reader -> {
+            return ofInstants(reader -> {
                 ByteBuffer bytes =
                         ByteBuffer.wrap(reader.getBinary().getBytes()).order(ByteOrder.LITTLE_ENDIAN);
-                return Duration.ofNanos(bytes.getLong())
-                        .plusDays(bytes.getInt() - JULIAN_DAY_OF_UNIX_EPOCH)
-                        .toMillis();
+                return Instant.EPOCH
+                        .plusNanos(bytes.getLong())
+                        .plus(bytes.getInt() - JULIAN_DAY_OF_UNIX_EPOCH, ChronoUnit.DAYS);
             });
         }
         if (!leaf.isSetLogicalType()
@@ -59,13 +60,15 @@ record ParquetType(@Nullable ValueType valueType, Supplier<ParquetElements> elem
                 || !leaf.getLogicalType().getTIMESTAMP().isIsAdjustedToUTC()) {
             return null;
         }
-        long unitsPerMillisecond =
-                switch (leaf.getLogicalType().getTIMESTAMP().getUnit().getSetField()) {
-                    case MILLIS -> 1;
-                    case MICROS -> 1_000;
-                    case NANOS -> 1_000_000;
-                };
-        return ofIntegers(ValueType.INT64, reader -> Math.floorDiv(reader.getLong(), unitsPerMillisecond));
+        return switch (leaf.getLogicalType().getTIMESTAMP().getUnit().getSetField()) {
+            case MILLIS -> ofIntegers(ValueType.INT64, ColumnReader::getLong);
+            case MICROS -> ofInstants(reader -> Instant.EPOCH.plus(reader.getLong(), ChronoUnit.MICROS));
+            case NANOS -> ofInstants(reader -> Instant.EPOCH.plusNanos(reader.getLong()));
+        };
+    }
+
+    private static ParquetType ofInstants(Function<ColumnReader, Instant> decoder) {
+        return ofTexts(ValueType.INT64, decoder.andThen(Instant::toString));
     }
 
     private static @Nullable ParquetType findConvertedType(SchemaElement leaf) {
