@@ -1,6 +1,7 @@
 package io.trimfan.storeserver;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -8,9 +9,11 @@ import io.trimfan.core.change.ChangeRule;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
+import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.raft.AppliedIndexFile;
+import io.trimfan.storeserver.raft.CreationGuard;
 import io.trimfan.storeserver.raft.DivergedReplicaException;
 import io.trimfan.storeserver.raft.PeerMonitor;
 import io.trimfan.storeserver.raft.PeerState;
@@ -50,6 +53,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final PeerClient peers;
     private final ReplicaEvents events;
     private final PeerMonitor monitor;
+    private final CreationGuard creationGuard;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final AtomicLong generation = new AtomicLong();
     private final Thread thread =
@@ -86,6 +90,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.events = events;
         monitor = new PeerMonitor(
                 options, peers, events, new ShardClock(options.self().id(), wallClock));
+        creationGuard = new CreationGuard(options.founders().size(), Ticker.systemTicker());
     }
 
     void start() {
@@ -149,14 +154,39 @@ final class ReplicaSupervisor implements AutoCloseable {
         }
         failure = null;
         lastTransitionNanos = System.nanoTime();
-        RaftReplica opened = new RaftReplica(
-                options, identity, directory.getRaftDirectory(), directory.getRowsDirectory(), peers, monitor, events);
+        RaftReplica opened = loadReplica(identity);
         synchronized (this) {
             if (overridden) {
                 opened.overrideGuard();
             }
             overridden = false;
             replica = opened;
+        }
+    }
+
+    /** A node that may have replaced a founder keeps polling meanwhile, for the founders' {@link CreationGuard}. */
+    private RaftReplica loadReplica(NodeIdentity identity) throws IOException {
+        CountDownLatch loadSignal = new CountDownLatch(1);
+        if (identity.nodeId() > options.founders().size()) {
+            Thread.ofPlatform().name("store-poller").daemon().start(() -> {
+                while (!Uninterruptibles.awaitUninterruptibly(loadSignal, POLL_INTERVAL)) {
+                    monitor.startRound(identity, this::getPeerState, (_, _) -> {});
+                }
+            });
+        }
+        try {
+            boolean isOriginalDisk = directory.getFounderDiskIds().contains(directory.getDiskId());
+            return new RaftReplica(
+                    options,
+                    identity,
+                    isOriginalDisk,
+                    directory.getRaftDirectory(),
+                    directory.getRowsDirectory(),
+                    peers,
+                    monitor,
+                    events);
+        } finally {
+            loadSignal.countDown();
         }
     }
 
@@ -214,6 +244,10 @@ final class ReplicaSupervisor implements AutoCloseable {
         return monitor;
     }
 
+    CreationGuard getCreationGuard() {
+        return creationGuard;
+    }
+
     PeerState getPeerState() {
         RaftReplica current = replica;
         // A replica that fails to open may hold the only copy of a write. Reporting its log as empty would lower
@@ -227,7 +261,8 @@ final class ReplicaSupervisor implements AutoCloseable {
                 freeBytes.getAsLong() < directory.getReservedBytes(),
                 monitor.getClock().getOwnMillis(),
                 ChangeRule.VERSION,
-                monitor.findSilenceMs(status.leaderId()));
+                monitor.findSilenceMs(status.leaderId()),
+                creationGuard.blocksCreation());
     }
 
     NodeStatus getStatus() {
@@ -236,11 +271,8 @@ final class ReplicaSupervisor implements AutoCloseable {
             return current.getStatus(monitor.getMembersOfOtherShards(), monitor.findSpaceShortage());
         }
         NodeIdentity identity = directory.findIdentity();
-        String detail = Objects.requireNonNullElse(
-                failure,
-                identity != null
-                        ? PeerState.LOADING_DETAIL
-                        : "the disk is empty: waiting for all members to create the store, or for two nodes of this shard to join it");
+        String detail =
+                Objects.requireNonNullElse(failure, identity != null ? PeerState.LOADING_DETAIL : describeEmptyDisk());
         return new NodeStatus(
                 identity == null ? null : identity.storeId(),
                 options.self().id(),
@@ -256,6 +288,14 @@ final class ReplicaSupervisor implements AutoCloseable {
                 null,
                 detail,
                 options.founders());
+    }
+
+    private String describeEmptyDisk() {
+        StoreMember voter = creationGuard.findPollingVoter();
+        return voter == null
+                ? "the disk is empty: waiting for all members to create the store, or for two nodes of this shard to join it"
+                : "the disk is empty: waiting for two nodes of this shard to join the store of node %d at %s; put that address in --members, or stop that node to create a new store"
+                        .formatted(voter.id(), voter.formatAddress());
     }
 
     @Override

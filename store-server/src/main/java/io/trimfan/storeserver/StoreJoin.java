@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A store is created only if every founder is empty, and its ID derives from their random disk IDs. So the founders
  * agree without a coordinator, and a disk that was emptied later never starts a second store or an empty shard.
+ * Founders that have been replaced may all be empty, so their successors' polls prevent the creation too.
  */
 final class StoreJoin {
     /**
@@ -53,7 +55,7 @@ final class StoreJoin {
                     .map(state -> state.status().nodeId())
                     .toList()
                     .equals(options.founders().stream().map(StoreMember::id).toList());
-            return isComplete
+            return isComplete && !isCreationBlocked(options, founders)
                     ? Store.of(founders.stream().map(PeerState::diskId).toList())
                     : null;
         }
@@ -76,5 +78,16 @@ final class StoreJoin {
                         && stores.stream().map(Store::id).distinct().count() == 1
                 ? Collections.max(stores, Comparator.comparingInt(store -> store.founderDiskIds.size()))
                 : null;
+    }
+
+    /** One address of a shard may have passed to a new store. No override applies, since the runbook would then create one. */
+    private static boolean isCreationBlocked(StoreNodeOptions options, List<PeerState> founders) {
+        return founders.stream()
+                .filter(state -> Boolean.TRUE.equals(state.blocksCreation()))
+                .collect(Collectors.groupingBy(state -> state.status().shard(), Collectors.counting()))
+                .entrySet()
+                .stream()
+                .anyMatch(entry ->
+                        entry.getValue() > options.getFounders(entry.getKey()).size() / 2);
     }
 }

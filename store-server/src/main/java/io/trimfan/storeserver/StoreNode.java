@@ -120,7 +120,10 @@ public final class StoreNode implements AutoCloseable {
         @Override
         public byte[] handleCall(PeerMethod method, byte[] body) throws IOException {
             return switch (method) {
-                case GET_STATE -> Json.toBytes(supervisor.getPeerState());
+                case GET_STATE -> {
+                    supervisor.getCreationGuard().recordPoll(body);
+                    yield Json.toBytes(supervisor.getPeerState());
+                }
                 case REQUEST_VOTE -> replica.getReplica().getReceiver().handleVoteRequest(body);
                 case APPEND_ENTRIES -> replica.getReplica().getReceiver().handleAppend(body);
                 case INSTALL_SNAPSHOT -> replica.getReplica().getReceiver().handleSnapshotChunk(body);

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Elections around the joint configuration in which listener 4 replaces a voter. */
 final class VoterReplacementTest {
@@ -167,6 +169,35 @@ final class VoterReplacementTest {
 
         assertThat(CompletableFuture.runAsync(() -> store.stopNodes(oldId), Thread::startVirtualThread))
                 .succeedsWithin(TestStore.TIMEOUT);
+    }
+
+    @Test
+    void emptyFoundersReportTheNewVoterThatPollsThem() throws IOException {
+        replaceVoter(store.awaitLeader());
+        store.awaitStatus(4, NodeStatus::voting);
+        store.stopNodes(1, 2, 3);
+        store.eraseDisk(1);
+
+        store.startNodes(1);
+
+        String address = store.getOptions(4).self().formatAddress();
+        store.awaitStatus(1, status -> status.detail().contains("the store of node 4 at " + address));
+    }
+
+    @Test
+    @ExpectedToFail("K404: empty founders cannot detect a voter that is down")
+    void emptyFoundersCreateNoSecondStoreWhileTheNewVoterIsDown() throws IOException {
+        replaceVoter(store.awaitLeader());
+        UUID storeId = store.getStatus(4).storeId();
+        store.stopNodes(1, 2, 3, 4);
+        for (int nodeId : List.of(1, 2, 3)) {
+            store.eraseDisk(nodeId);
+        }
+
+        store.startNodes(1, 2, 3);
+
+        store.awaitStatus(1, status -> status.storeId() != null);
+        assertThat(store.getStatus(1).storeId()).isEqualTo(storeId);
     }
 
     private void replaceVoter(int oldId) {

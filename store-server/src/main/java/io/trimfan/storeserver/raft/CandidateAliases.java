@@ -11,8 +11,9 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
- * Lets a node vote for a candidate whose promotion its own log lacks, as Raft requires. Ratis rejects such a candidate, so the
- * request takes the ID of a voter that it knows. Calls must not overlap with each other or with Ratis's handling of a vote request.
+ * Lets a node vote for a candidate whose promotion its own log lacks, or whose removal only its own log has, as Raft requires.
+ * Ratis rejects such a candidate, so the request takes the ID of a voter that it knows. Calls must not overlap with each other or
+ * with Ratis's handling of a vote request.
  */
 final class CandidateAliases {
     private final RaftServer.Division division;
@@ -33,7 +34,8 @@ final class CandidateAliases {
         RaftConfiguration configuration = division.getRaftConf();
         RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
         // Only a later log can have later voters. In the current term, Ratis may have voted for the alias already.
-        if (configuration.getPeer(candidateId) != null
+        if (configuration.getCurrentPeers().stream()
+                        .anyMatch(voter -> voter.getId().equals(candidateId))
                 || LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry()))
                                 .compareTo(ownLastEntry)
                         <= 0

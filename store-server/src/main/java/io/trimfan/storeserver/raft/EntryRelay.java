@@ -1,5 +1,6 @@
 package io.trimfan.storeserver.raft;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.trimfan.storeserver.peer.PeerMethod;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -7,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -35,23 +37,28 @@ final class EntryRelay {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private final RaftServer.Division division;
-    private final Membership membership;
+    private final Supplier<List<Set<Integer>>> voterSetSupplier;
     private final ShardPeers peers;
     private final PeerMonitor monitor;
     private final Executor executor = Tasks.createSingleFlight("relay log entries");
 
-    private record Recipient(int nodeId, LogPosition lastEntry) {}
+    @VisibleForTesting
+    record Recipient(int nodeId, LogPosition lastEntry) {}
 
-    EntryRelay(RaftServer.Division division, Membership membership, ShardPeers peers, PeerMonitor monitor) {
+    EntryRelay(
+            RaftServer.Division division,
+            Supplier<List<Set<Integer>>> voterSetSupplier,
+            ShardPeers peers,
+            PeerMonitor monitor) {
         this.division = division;
-        this.membership = membership;
+        this.voterSetSupplier = voterSetSupplier;
         this.peers = peers;
         this.monitor = monitor;
     }
 
     /** Never blocks. One thread calls it periodically. */
     void relayEntriesIfNeeded() {
-        List<Set<Integer>> voterSets = membership.listVoterSets();
+        List<Set<Integer>> voterSets = voterSetSupplier.get();
         int ownId = ShardPeers.toNodeId(division.getId());
         boolean isInOneSet = voterSets.size() == 2
                 && voterSets.getFirst().contains(ownId) != voterSets.getLast().contains(ownId);
@@ -69,11 +76,13 @@ final class EntryRelay {
                 .ifPresent(recipient -> executor.execute(() -> sendEntries(recipient)));
     }
 
-    private boolean hasRecentLeader() {
+    @VisibleForTesting
+    boolean hasRecentLeader() {
         return monitor.hasConfirmedLeaderSince(System.nanoTime() - MIN_LEADERLESS_DURATION.toNanos());
     }
 
-    private void sendEntries(Recipient recipient) {
+    @VisibleForTesting
+    void sendEntries(Recipient recipient) {
         RaftLog log = division.getRaftLog();
         TermIndex previous = TermIndex.valueOf(
                 recipient.lastEntry().term(), recipient.lastEntry().index());

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +48,7 @@ public final class PeerMonitor {
     private static final double WARNINGS_PER_SECOND = 1.0 / 30;
 
     /** A later release may add keys. */
-    private static final ObjectMapper MAPPER =
-            Json.MAPPER.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    static final ObjectMapper MAPPER = Json.MAPPER.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     private final StoreNodeOptions options;
     private final PeerClient peers;
@@ -113,7 +114,9 @@ public final class PeerMonitor {
                 .filter(StoreMember::voter)
                 .map(StoreMember::id)
                 .toList());
-        recorder.accept(ownState.get());
+        PeerState initialState = ownState.get();
+        recorder.accept(initialState);
+        byte[] body = CreationGuard.encodeNotice(options, initialState.status());
         List<StoreMember> targets = new ArrayList<>(listTargets(identity.shard()));
         listMembers(identity.shard())
                 .filter(member -> !member.voter() && getRuleVersion(member) < ChangeRule.VERSION)
@@ -131,7 +134,7 @@ public final class PeerMonitor {
             targets.add(voters.get(ThreadLocalRandom.current().nextInt(voters.size())));
         }
         for (StoreMember target : targets) {
-            Tasks.EXECUTOR.execute(() -> fetchState(target).ifPresent(state -> {
+            Tasks.EXECUTOR.execute(() -> fetchState(target, body).ifPresent(state -> {
                 UUID storeId = state.status().storeId();
                 if (identity.storeId().equals(storeId)) {
                     recordAddress(target, state.status());
@@ -170,12 +173,14 @@ public final class PeerMonitor {
                 .map(Response::state);
     }
 
-    /** Whether the node has responded within {@link #MAX_HEALTHY_AGE} with a log, or is loading one. */
-    boolean expectsLogFrom(int nodeId) {
-        Response response = responsesByNodeId.get(nodeId);
-        return response != null
-                && System.nanoTime() - response.arrivalNanos < MAX_HEALTHY_AGE.toNanos()
-                && response.state.hasOrLoadsLog();
+    /** Returns this shard's nodes that have responded within {@link #MAX_HEALTHY_AGE} with a log, or are loading one. */
+    Set<Integer> collectExpectedLogIds() {
+        return responsesByNodeId.values().stream()
+                .filter(response -> System.nanoTime() - response.arrivalNanos < MAX_HEALTHY_AGE.toNanos())
+                .map(Response::state)
+                .filter(state -> state.status().shard() == options.self().shard() && state.hasOrLoadsLog())
+                .map(state -> state.status().nodeId())
+                .collect(Collectors.toSet());
     }
 
     /** Returns the states of this shard's other voters if all of them have just responded, and otherwise none. */
@@ -256,14 +261,14 @@ public final class PeerMonitor {
     private void fetchStates(List<StoreMember> members, Map<UUID, PeerState> statesByDiskId) {
         members.stream()
                 .filter(member -> member.id() != options.self().id())
-                .map(member -> CompletableFuture.supplyAsync(() -> fetchState(member), Tasks.EXECUTOR))
+                .map(member -> CompletableFuture.supplyAsync(() -> fetchState(member, new byte[0]), Tasks.EXECUTOR))
                 .toList()
                 .forEach(response -> response.join().ifPresent(state -> statesByDiskId.put(state.diskId(), state)));
     }
 
-    private Optional<PeerState> fetchState(StoreMember member) {
+    private Optional<PeerState> fetchState(StoreMember member, byte[] body) {
         try {
-            byte[] json = peers.call(member, null, PeerMethod.GET_STATE, new byte[0], POLL_TIMEOUT);
+            byte[] json = peers.call(member, null, PeerMethod.GET_STATE, body, POLL_TIMEOUT);
             return Optional.of(Json.parse(MAPPER, json, PeerState.class, "the state of a store node"));
         } catch (TrimfanException e) {
             if (warningLimiter.tryAcquire()) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockMillis the node's wall clock, or null if it has rule version 1
  * @param ruleVersion the latest {@link io.trimfan.core.change.ChangeRule#VERSION} that the node can apply, or null for 1
  * @param leaderSilenceMs how long the node's leader has not responded to its polls, or null if it follows none
+ * @param blocksCreation the result of {@link CreationGuard#blocksCreation}, or null from an earlier release
  */
 public record PeerState(
         NodeStatus status,
@@ -24,7 +25,8 @@ public record PeerState(
         boolean lowOnSpace,
         @Nullable Long clockMillis,
         @Nullable Integer ruleVersion,
-        @Nullable Long leaderSilenceMs) {
+        @Nullable Long leaderSilenceMs,
+        @Nullable Boolean blocksCreation) {
     /** The detail in the status of a node that is opening its replica. Earlier releases report the same text. */
     public static final String LOADING_DETAIL = "loading the replica";
 

@@ -87,6 +87,7 @@ public final class RaftReplica implements AutoCloseable {
     public RaftReplica(
             StoreNodeOptions options,
             NodeIdentity identity,
+            boolean isOriginalDisk,
             Path raftDirectory,
             Path rowsDirectory,
             PeerClient client,
@@ -96,7 +97,7 @@ public final class RaftReplica implements AutoCloseable {
         this.identity = identity;
         this.monitor = monitor;
         self = options.self();
-        guard = new VoteGuard(self.id(), options.voteGuard());
+        guard = new VoteGuard(self.id(), options.voteGuard(), isOriginalDisk);
         proofs = new ProofTracker(events::reportProgress);
         peers = new ShardPeers(identity, monitor.getAddresses(), client);
         MemberListFile memberListFile =
@@ -117,7 +118,7 @@ public final class RaftReplica implements AutoCloseable {
         forwarder = new WriteForwarder(division.getInfo(), peers, proposals);
         snapshots = new SnapshotScheduler(stateMachine, ratis, sender, options.snapshotBytes());
         handover = new LeaderHandover(division, ratis, sender);
-        relay = new EntryRelay(division, membership, peers, monitor);
+        relay = new EntryRelay(division, membership::listVoterSets, peers, monitor);
     }
 
     private record StateMachineListener(
@@ -178,7 +179,7 @@ public final class RaftReplica implements AutoCloseable {
     public void onRoundProgress(PollRound round, Map<Integer, NodeStatus> statuses) {
         Long since = overrideNanos;
         boolean isOverridden = since != null && round.startNanos() - since > OVERRIDE_DELAY.toNanos();
-        guard.recordRound(round, nodeId -> isOverridden && !monitor.expectsLogFrom(nodeId));
+        guard.recordRound(round, isOverridden, isOverridden ? monitor.collectExpectedLogIds() : Set.of());
         PollRound.Leader leader = round.findConfirmedLeader();
         NodeStatus ownStatus = statuses.get(self.id());
         // This node's state was read first, so the leader has every entry that it had applied, unless the voters lost
@@ -301,7 +302,9 @@ public final class RaftReplica implements AutoCloseable {
         RaftPeerId leader = info.getLeaderId();
         String detail = "";
         if (!guard.isOpen()) {
-            detail = "the vote guard is waiting for nodes " + guard.getMissingVoterIds();
+            Set<Integer> missingIds = guard.getMissingVoterIds();
+            detail =
+                    "the vote guard is waiting for " + (missingIds.isEmpty() ? "a voter's log" : "nodes " + missingIds);
         } else if (!writable) {
             detail = leader == null ? "no leader is known" : "not up to date with a leader that a majority confirms";
         } else if (spaceShortage != null) {

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.TreeSet;
 
 /**
  * Keeps a node whose disk may have lost data from breaking the promises that it made before it started. Thread-safe.
@@ -32,23 +32,27 @@ import java.util.function.IntPredicate;
  */
 final class VoteGuard {
     private final int nodeId;
+    private final boolean isOriginalDisk;
     private final Map<Integer, LogState> latestStates = new HashMap<>();
     private Set<Integer> missingVoterIds = Set.of();
     private boolean open;
     private long termFloor;
     private LogPosition entryFloor = LogPosition.NONE;
 
-    VoteGuard(int nodeId, boolean enabled) {
+    /** @param isOriginalDisk whether the store was created with this node's disk, so that it may start the shard's log */
+    VoteGuard(int nodeId, boolean enabled, boolean isOriginalDisk) {
         this.nodeId = nodeId;
+        this.isOriginalDisk = isOriginalDisk;
         open = !enabled;
     }
 
     /**
      * Records states that were read after this node started, its own included.
      *
-     * @param isIgnorable whether to open without the state of a voter, which may lose writes
+     * @param isOverridden whether to open without the states of some voters, which may lose writes
+     * @param expectedLogIds the shard's nodes that an override waits for, since they have a log or are loading one
      */
-    synchronized void recordRound(PollRound round, IntPredicate isIgnorable) {
+    synchronized void recordRound(PollRound round, boolean isOverridden, Set<Integer> expectedLogIds) {
         latestStates.putAll(round.states());
         PollRound.Leader leader = round.findConfirmedLeader();
         if (leader != null && !leader.state().collectVoterIds().contains(nodeId)) {
@@ -67,10 +71,19 @@ final class VoteGuard {
         }
         Set<Integer> otherVoterIds = Sets.difference(newest.get().collectVoterIds(), Set.of(nodeId));
         missingVoterIds = Sets.difference(otherVoterIds, latestStates.keySet()).immutableCopy();
-        // Empty voters would start a second log, whose entries have the terms and indexes of the missing one's.
-        boolean hasEntries = !newest.get().lastEntry().equals(LogPosition.NONE);
-        if (missingVoterIds.isEmpty()
-                || (!open && hasEntries && missingVoterIds.stream().allMatch(isIgnorable::test))) {
+        // Empty voters would start a second log, whose entries have the terms and indexes of the first one's.
+        // A listener's entries do not prevent that, since the floors are the voters'.
+        boolean hasEntries = newest.get().collectVoterIds().stream()
+                .map(latestStates::get)
+                .anyMatch(state -> state != null && !state.lastEntry().equals(LogPosition.NONE));
+        boolean mayOpen = missingVoterIds.isEmpty() && (hasEntries || isOriginalDisk || otherVoterIds.isEmpty());
+        if (!mayOpen && !open && isOverridden && hasEntries) {
+            // Any of these may be a voter whose promotion the other logs lack.
+            Set<Integer> unreadIds = Sets.difference(expectedLogIds, latestStates.keySet());
+            missingVoterIds = new TreeSet<>(Sets.union(missingVoterIds, unreadIds));
+            mayOpen = unreadIds.isEmpty();
+        }
+        if (mayOpen) {
             Collection<LogState> others =
                     Maps.filterKeys(latestStates, otherVoterIds::contains).values();
             lowerFloors(

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 final class CandidateAliasesTest {
     private static final LogPosition OWN_LAST_ENTRY = new LogPosition(5, 10);
 
-    private final CandidateAliases aliases = new CandidateAliases(createDivision());
+    private CandidateAliases aliases = new CandidateAliases(createDivision(createPeers("1", "2", "3"), List.of()));
 
     @Test
     void onlyAnUnknownCandidateWithALaterLogAndTermGetsAnAlias() throws IOException {
@@ -41,6 +41,14 @@ final class CandidateAliasesTest {
         assertThat(resolveCandidate(3, 7, 11)).isEqualTo(3);
     }
 
+    @Test
+    void oldVoterOfAJointConfigurationGetsAnAliasOnlyWithALaterLog() throws IOException {
+        aliases = new CandidateAliases(createDivision(createPeers("1", "2", "4"), createPeers("1", "2", "3")));
+
+        assertThat(resolveCandidate(3, 6, 10)).isEqualTo(3);
+        assertThat(resolveCandidate(3, 6, 11)).isEqualTo(4);
+    }
+
     private int resolveCandidate(int nodeId, long term, long lastIndex) throws IOException {
         RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
@@ -52,12 +60,13 @@ final class CandidateAliasesTest {
                 aliases.applyAlias(request, OWN_LAST_ENTRY).getServerRequest().getRequestorId()));
     }
 
-    private static RaftServer.Division createDivision() {
-        List<RaftPeer> voters = Stream.of("1", "2", "3")
-                .map(id -> RaftPeer.newBuilder().setId(id).build())
-                .toList();
+    private static List<RaftPeer> createPeers(String... ids) {
+        return Stream.of(ids).map(id -> RaftPeer.newBuilder().setId(id).build()).toList();
+    }
+
+    private static RaftServer.Division createDivision(List<RaftPeer> voters, List<RaftPeer> oldVoters) {
         RaftConfiguration configuration =
-                ServerImplUtils.newRaftConfiguration(voters, List.of(), 0, List.of(), List.of());
+                ServerImplUtils.newRaftConfiguration(voters, List.of(), 0, oldVoters, List.of());
         DivisionInfo info = Reflection.newProxy(
                 DivisionInfo.class,
                 (_, method, _) -> method.getName().equals("getLeaderId") ? ShardPeers.toPeerId(2) : (Object) 5L);

@@ -126,11 +126,11 @@ final class SimulatedShard {
 
         Node(int id) {
             this.id = id;
-            guard = new VoteGuard(id, true);
+            guard = new VoteGuard(id, true, true);
         }
 
         void restartProcess() {
-            guard = new VoteGuard(id, true);
+            guard = new VoteGuard(id, true, true);
             leaderTerm = -1;
             pollVoters();
         }
@@ -167,7 +167,7 @@ final class SimulatedShard {
             callOthers(Node::getState, (other, state) -> {
                 states.put(other.id, state);
                 PollRound round = new PollRound(0, states);
-                guard.recordRound(round, _ -> false);
+                guard.recordRound(round, false, Set.of());
                 PollRound.Leader leader = round.findConfirmedLeader();
                 checkProperty(leader == null || leader.commitIndex() + 1 >= committedCount, "a proof misses a commit");
                 if (random.nextInt(4) == 0) {

@@ -12,10 +12,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class VoteGuardTest {
     private static final int SEED_COUNT = 20_000;
     private static final int STEP_COUNT = 400;
+    private static final LogState EMPTY_STATE = createState(LogPosition.NONE, 1, 2, 3);
 
     @Test
     void oneOldDiskBreaksNoPromiseAndBlocksNoRecovery() {
@@ -38,12 +40,12 @@ final class VoteGuardTest {
 
     @Test
     void aReplacedVoterVotesOnlyForALogThatHasItsReplacement() {
-        VoteGuard guard = new VoteGuard(2, true);
+        VoteGuard guard = new VoteGuard(2, true, true);
         LogState empty = new LogState(0, LogPosition.NONE, false, null, null, List.of(Set.of(1, 2, 3)));
         LogState follower = new LogState(4, new LogPosition(4, 90), true, null, null, List.of(Set.of(3, 4, 5)));
         LogState leader = new LogState(4, new LogPosition(4, 91), true, 90L, null, follower.voterSets());
 
-        guard.recordRound(new PollRound(0, Map.of(2, empty, 3, leader, 4, follower)), _ -> false);
+        guard.recordRound(new PollRound(0, Map.of(2, empty, 3, leader, 4, follower)), false, Set.of());
 
         assertThat(guard.allowsLeader(4)).isTrue();
         assertThat(guard.allowsPreVote(new LogPosition(1, 20))).isFalse();
@@ -53,16 +55,71 @@ final class VoteGuardTest {
 
     @Test
     void overrideNeedsOneLogWithEntries() {
-        VoteGuard guard = new VoteGuard(1, true);
+        VoteGuard guard = new VoteGuard(1, true, true);
         LogState empty = new LogState(0, LogPosition.NONE, false, null, null, List.of(Set.of(1, 2, 3)));
         LogState survivor = new LogState(4, new LogPosition(4, 90), false, null, null, empty.voterSets());
 
-        guard.recordRound(new PollRound(0, Map.of(1, empty, 2, empty)), _ -> true);
+        guard.recordRound(new PollRound(0, Map.of(1, empty, 2, empty)), true, Set.of());
         assertThat(guard.isOpen()).isFalse();
 
-        guard = new VoteGuard(1, true);
-        guard.recordRound(new PollRound(0, Map.of(1, empty, 3, survivor)), _ -> true);
+        guard = new VoteGuard(1, true, true);
+        guard.recordRound(new PollRound(0, Map.of(1, empty, 3, survivor)), true, Set.of());
         assertThat(guard.allowsVote(5, survivor.lastEntry())).isTrue();
+    }
+
+    @Test
+    void overrideWaitsForALoadingNodeThatNoLogNames() {
+        VoteGuard guard = new VoteGuard(2, true, true);
+        LogState stale = createState(new LogPosition(1, 20), 1, 2, 3);
+        LogState current = createState(new LogPosition(2, 90), 1, 2, 4);
+
+        guard.recordRound(new PollRound(0, Map.of(1, EMPTY_STATE, 2, stale)), true, Set.of(1, 4));
+        assertThat(guard.isOpen()).isFalse();
+        assertThat(guard.getMissingVoterIds()).containsExactly(3, 4);
+
+        guard.recordRound(new PollRound(0, Map.of(2, stale, 4, current)), true, Set.of(1, 4));
+        assertThat(guard.allowsVote(3, stale.lastEntry())).isFalse();
+        assertThat(guard.allowsVote(3, current.lastEntry())).isTrue();
+    }
+
+    @Test
+    void overrideTakesEffectOnceTheLoadingNodeStops() {
+        VoteGuard guard = new VoteGuard(2, true, true);
+        PollRound round = new PollRound(0, Map.of(1, EMPTY_STATE, 2, createState(new LogPosition(1, 20), 1, 2, 3)));
+        guard.recordRound(round, true, Set.of(1, 4));
+
+        guard.recordRound(round, true, Set.of(1));
+
+        assertThat(guard.isOpen()).isTrue();
+    }
+
+    @Test
+    void overrideNeedsEntriesOnAVoterRatherThanAListener() {
+        VoteGuard guard = new VoteGuard(1, true, false);
+        LogState current = createState(new LogPosition(2, 90), 1, 2, 4);
+
+        guard.recordRound(new PollRound(0, Map.of(1, EMPTY_STATE, 2, EMPTY_STATE, 3, current)), true, Set.of(2, 3));
+        assertThat(guard.isOpen()).isFalse();
+
+        guard.recordRound(new PollRound(0, Map.of(1, EMPTY_STATE, 4, current)), true, Set.of(2, 3, 4));
+        assertThat(guard.allowsVote(3, LogPosition.NONE)).isFalse();
+        assertThat(guard.allowsVote(3, current.lastEntry())).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyAnOriginalDiskStartsTheLog(boolean isOriginalDisk) {
+        VoteGuard guard = new VoteGuard(1, true, isOriginalDisk);
+
+        guard.recordRound(new PollRound(0, Map.of(1, EMPTY_STATE, 2, EMPTY_STATE, 3, EMPTY_STATE)), false, Set.of());
+        assertThat(guard.isOpen()).isEqualTo(isOriginalDisk);
+
+        guard.recordRound(new PollRound(0, Map.of(2, createState(new LogPosition(1, 0), 1, 2, 3))), false, Set.of());
+        assertThat(guard.isOpen()).isTrue();
+    }
+
+    private static LogState createState(LogPosition lastEntry, Integer... voterIds) {
+        return new LogState(lastEntry.term(), lastEntry, false, null, null, List.of(Set.of(voterIds)));
     }
 
     @Test
@@ -77,11 +134,11 @@ final class VoteGuardTest {
 
     @Test
     void waitsForAVoterThatOnlyANewerLogNames() {
-        VoteGuard guard = new VoteGuard(1, true);
+        VoteGuard guard = new VoteGuard(1, true, true);
         LogState old = new LogState(1, new LogPosition(1, 5), true, null, null, List.of(Set.of(1, 2, 3)));
         LogState current = new LogState(2, new LogPosition(2, 9), true, null, null, List.of(Set.of(1, 3, 4)));
 
-        guard.recordRound(new PollRound(0, Map.of(1, old, 2, old, 3, current)), _ -> false);
+        guard.recordRound(new PollRound(0, Map.of(1, old, 2, old, 3, current)), false, Set.of());
 
         assertThat(guard.isOpen()).isFalse();
         assertThat(guard.getMissingVoterIds()).containsExactly(4);
