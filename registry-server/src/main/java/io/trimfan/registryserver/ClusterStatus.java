@@ -17,30 +17,31 @@ import org.apache.zookeeper.server.DataTree;
  * @param hasContent whether the log has a partition, a catalog or a model, other than those of an unfinished restore
  * @param committed whether the member has seen a quorum serve {@code cluster}, so that no election can discard it
  */
-record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean committed) {
+record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean hasPartition, boolean committed) {
     private static final ClusterRecord NO_CLUSTER = new ClusterRecord("", 0);
 
     static ClusterStatus createEmpty(int id) {
-        return new ClusterStatus(id, NO_CLUSTER, false, false);
+        return new ClusterStatus(id, NO_CLUSTER, false, false, false);
     }
 
     /** The result is not {@link #committed}. */
     static ClusterStatus readStatus(int id, DataTree tree) {
         try {
             ClusterRecord cluster = readRecord(tree, RegistryPaths.CLUSTER, ClusterRecord.class);
-            boolean hasContent = tree.getNode(RegistryPaths.CATALOG) != null
-                    || !tree.getChildren(RegistryPaths.MODELS, null, null).isEmpty()
-                    || !readRecord(tree, RegistryPaths.TOPOLOGY, Topology.class)
-                            .partitions()
-                            .isEmpty();
-            return new ClusterStatus(id, cluster, hasContent && tree.getNode(RegistryPaths.RESTORE) == null, false);
+            boolean hasPartition = !readRecord(tree, RegistryPaths.TOPOLOGY, Topology.class)
+                    .partitions()
+                    .isEmpty();
+            boolean hasRecords = tree.getNode(RegistryPaths.CATALOG) != null
+                    || !tree.getChildren(RegistryPaths.MODELS, null, null).isEmpty();
+            boolean hasContent = hasPartition || (hasRecords && tree.getNode(RegistryPaths.RESTORE) == null);
+            return new ClusterStatus(id, cluster, hasContent, hasPartition, false);
         } catch (NoNodeException | TrimfanException _) {
             return createEmpty(id);
         }
     }
 
     ClusterStatus withCommitted(boolean isCommitted) {
-        return new ClusterStatus(id, cluster, hasContent, isCommitted);
+        return new ClusterStatus(id, cluster, hasContent, hasPartition, isCommitted);
     }
 
     boolean hasCluster() {
@@ -57,11 +58,16 @@ record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean 
      * One member's later epoch proves nothing, since it may have begun while the other disks were not mounted.
      */
     boolean isSupersededBy(List<ClusterStatus> others, int memberCount) {
-        long laterCount = others.stream()
-                .filter(other -> other.committed && hasSameCluster(other) && other.cluster.epoch() > cluster.epoch())
-                .count();
+        long laterCount = others.stream().filter(this::isSucceededBy).count();
         return laterCount > memberCount / 2
                 || (!hasContent && others.stream().anyMatch(other -> other.conflictsWith(this)));
+    }
+
+    /** A restore fills a new cluster with all but the partitions, and then gives it the backup's ID and a later epoch. */
+    private boolean isSucceededBy(ClusterStatus other) {
+        return other.committed
+                && other.cluster.epoch() > cluster.epoch()
+                && (hasSameCluster(other) || (!hasPartition && other.conflictsWith(this)));
     }
 
     private boolean hasSameCluster(ClusterStatus other) {

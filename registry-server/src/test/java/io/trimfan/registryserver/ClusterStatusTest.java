@@ -37,12 +37,19 @@ class ClusterStatusTest {
 
     @Test
     void unusedClusterIsSupersededByAnyOtherWithContent() {
-        ClusterStatus unused = new ClusterStatus(1, new ClusterRecord("b", 20), false, true);
+        ClusterStatus unused = new ClusterStatus(1, new ClusterRecord("b", 20), false, false, true);
         assertThat(unused.isSupersededBy(List.of(OWN.withCommitted(false)), 3)).isTrue();
         assertThat(unused.isSupersededBy(List.of(createStatus("b", 20)), 3)).isFalse();
     }
 
+    @Test
+    void logThatEndsDuringARestoreIsSupersededByTheRestoredQuorum() {
+        ClusterStatus interrupted = new ClusterStatus(1, new ClusterRecord("b", 5), true, false, true);
+        assertThat(interrupted.isSupersededBy(List.of(OWN, OWN), 3)).isTrue();
+        assertThat(interrupted.isSupersededBy(List.of(OWN), 3)).isFalse();
+    }
+
     private static ClusterStatus createStatus(String clusterId, long epoch) {
-        return new ClusterStatus(1, new ClusterRecord(clusterId, epoch), true, true);
+        return new ClusterStatus(1, new ClusterRecord(clusterId, epoch), true, true, true);
     }
 }

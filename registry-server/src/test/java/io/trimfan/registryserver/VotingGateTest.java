@@ -13,6 +13,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VotingGateTest {
     private static final MemberStatus EMPTY = new MemberStatus(1, 0, 0, false, false, false);
@@ -42,6 +43,16 @@ class VotingGateTest {
         MemberStatus stale = new MemberStatus(3, 1, 5, false, false, false);
         assertThat(VotingGate.makeDecision(stale, List.of(EMPTY, LAGGING, stale), 3))
                 .isEqualTo(Decision.VOTE_AFTER_POSSIBLE_LOSS);
+    }
+
+    @Test
+    @ExpectedToFail("K463: two disks that were not mounted look like one stale disk and one lagging member")
+    void laggingMemberThatLedEmptyOnesDoesNotOutvoteTheirReturningDisks() {
+        MemberStatus lagging = new MemberStatus(1, 2, (2L << 32) + 1, false, false, false);
+        MemberStatus first = new MemberStatus(2, 1, (1L << 32) + 20, false, false, false);
+        MemberStatus second = new MemberStatus(3, 1, (1L << 32) + 20, false, false, false);
+        assertThat(VotingGate.makeDecision(lagging, List.of(lagging, first, second), 3))
+                .isEqualTo(Decision.WAIT);
     }
 
     @Property(seed = "1", tries = 2000)
