@@ -9,6 +9,4 @@ from before it. The root scored the old rows, and its next write replaced the re
 
 **Test.** `ValkeyLossTest.rootThatWasPausedDuringALoadNoticesItsLoss`.
 
-**Cost.** One registry read per root after each restart or failover of the server. The comparison follows up to 0.25 s after the root's
-first poll, or when the registry returns. Waiting for it would stop the store in a registry outage, so that interval is part of [record
-18](record-18-loss-without-a-running-root.md).
+**Cost.** One registry read per root after each restart or failover of the server. The comparison came after the root's first poll, which left [K452](k452-rows-cached-before-comparison.md).

@@ -54,6 +54,8 @@ public final class CommitWitness implements AutoCloseable {
         ServerState state = new ServerState(
                 tracker.getGeneration(), tracker.getLatestPosition().epoch());
         findRecordedPosition(session, storeName).ifPresent(tracker::requirePosition);
+        tracker.setPositionSource(
+                () -> session.isConnected() ? findRecordedPosition(session, storeName) : Optional.empty());
         tracker.enableSweeps();
         return new CommitWitness(session, tracker, storeName, state);
     }

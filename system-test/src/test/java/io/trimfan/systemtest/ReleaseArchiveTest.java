@@ -55,9 +55,11 @@ class ReleaseArchiveTest {
             assertThat(runScript("TRIMFAN_PORT=many bin/trimfan " + role).stderr())
                     .contains("'many' is not an int");
         }
-        assertThat(runScript("LC_ALL=C bin/trimfan root --port $'M\\xc3\\xbcnchen'")
-                        .stderr())
-                .contains("'München' is not an int");
+        for (String locale : List.of("LC_ALL=C", "LC_ALL= LANG=C.UTF-8 LC_TIME=missing")) {
+            assertThat(runScript(locale + " bin/trimfan root --port $'M\\xc3\\xbcnchen'")
+                            .stderr())
+                    .contains("'München' is not an int");
+        }
         for (String settings : List.of(
                 "cache_megabytes: 2_048",
                 "cache_megabytes: '2048'",

@@ -1,6 +1,8 @@
 package io.trimfan.store.backend;
 
 import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The commits that this process knows a Valkey or Redis server to have made. Thread-safe. */
 public interface CommitTracker {
@@ -34,6 +36,9 @@ public interface CommitTracker {
 
     /** Makes the server regressed if it lacks {@code position}. Blocks until no earlier proof of the server is in use. */
     void requirePosition(Position position);
+
+    /** Requires the position of {@code source}, which may block, before the first proof after a restart or a gap in the polls. */
+    void setPositionSource(Supplier<Optional<Position>> source);
 
     /**
      * Blocks for a poll, and throws if it fails, as when the server rejects the note of a missing position. Without that

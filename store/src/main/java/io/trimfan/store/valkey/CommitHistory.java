@@ -1,8 +1,10 @@
 package io.trimfan.store.valkey;
 
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
+import static io.trimfan.store.backend.StoreFutures.awaitSuccess;
 import static io.trimfan.store.valkey.ValkeyKeys.encodeText;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.lettuce.core.ScoredValue;
@@ -11,12 +13,16 @@ import io.lettuce.core.ZAddArgs;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.store.backend.CommitTracker.Position;
 import io.trimfan.store.backend.StoreFutures;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +33,7 @@ final class CommitHistory {
     private static final byte[] SCRIPT = LuaScripts.loadScript("record-commit.lua");
     private static final byte[] REPLICATION_SCRIPT = LuaScripts.loadScript("record-replication.lua");
     private static final int MAX_EPOCH_COUNT = 8;
+    private static final Duration REFRESH_TIMEOUT = Duration.ofMillis(500);
 
     /**
      * @param lostEpoch the latest epoch of which the server lacks a commit, or 0
@@ -46,6 +53,14 @@ final class CommitHistory {
     /** The latest epoch in which this process has acknowledged a commit. */
     @GuardedBy("this")
     private long acknowledgedEpoch;
+
+    @GuardedBy("this")
+    private long lastSeenEpoch;
+
+    @GuardedBy("this")
+    private long lastSeenMicros;
+
+    private volatile Supplier<Optional<Position>> positionSource = Optional::empty;
 
     /** The history's field with the epoch that a restore or copy began under this store name. */
     private final String importField;
@@ -101,7 +116,7 @@ final class CommitHistory {
 
     synchronized void rememberAcknowledgedCommit(long epoch, long commitCount) {
         acknowledgedEpoch = Math.max(acknowledgedEpoch, epoch);
-        rememberCommits(epoch, commitCount);
+        rememberSeenCommits(epoch, commitCount);
     }
 
     /** Polls before the comparison with {@code position} may have seen these in a regressed server, such as an unfinished restore. */
@@ -112,8 +127,40 @@ final class CommitHistory {
     }
 
     synchronized void requirePosition(Position position) {
-        rememberCommits(position.epoch(), position.commitCount());
-        unverifiedPosition = position;
+        // Every poll compares a known position anyway, and later ones must be reported even if the server is down.
+        if (!isKnown(position.epoch(), position.commitCount())) {
+            rememberCommits(position.epoch(), position.commitCount());
+            unverifiedPosition = position;
+        }
+    }
+
+    void setPositionSource(Supplier<Optional<Position>> source) {
+        positionSource = source;
+    }
+
+    /** Requires the recorded position. Blocks only briefly, so that a slow registry does not stop the store. */
+    void refreshRequiredPosition() {
+        awaitSuccess(
+                CompletableFuture.runAsync(
+                        () -> positionSource.get().ifPresent(this::requirePosition), Thread::startVirtualThread),
+                REFRESH_TIMEOUT);
+    }
+
+    private synchronized boolean isKnown(long epoch, long commitCount) {
+        return commitCountsByEpoch.getOrDefault(epoch, 0L) >= commitCount;
+    }
+
+    private synchronized void rememberSeenCommits(long epoch, long commitCount) {
+        if (!isKnown(epoch, commitCount)) {
+            lastSeenEpoch = epoch;
+            lastSeenMicros = MILLISECONDS.toMicros(System.currentTimeMillis());
+        }
+        rememberCommits(epoch, commitCount);
+    }
+
+    /** Whether another server took commits after an import began {@code importEpoch}, so that the import did not replace them. */
+    private synchronized boolean hasSeenCommitsAfterImport(long importEpoch) {
+        return lastSeenEpoch < importEpoch && lastSeenMicros > importEpoch;
     }
 
     private synchronized @Nullable Position getUnverifiedPosition() {
@@ -163,6 +210,10 @@ final class CommitHistory {
         Map<String, String> fields = new HashMap<>();
         awaitResult(commands.hgetall(ValkeyKeys.HISTORY))
                 .forEach((name, value) -> fields.put(new String(name, US_ASCII), new String(value, US_ASCII)));
+        if (hasSeenCommitsAfterImport(parseField(fields, importField))) {
+            awaitResult(commands.hdel(ValkeyKeys.HISTORY, encodeText(importField)));
+            fields.remove(importField);
+        }
         long floor = Math.max(parseField(fields, "floor"), parseField(fields, importField));
         long lostEpoch = 0;
         String noteError = null;
@@ -181,7 +232,7 @@ final class CommitHistory {
         markVerified(comparedPosition);
         // The latest commit may still be on its way to the replicas, and a failover may then discard it.
         long epoch = parseField(fields, "epoch");
-        rememberCommits(
+        rememberSeenCommits(
                 epoch,
                 parseField(fields, "replicas") == 0 ? parseField(fields, epoch) : parseReplicatedCount(fields, epoch));
         return new Comparison(0, floor, null);

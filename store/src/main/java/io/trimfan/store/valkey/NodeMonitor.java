@@ -73,6 +73,8 @@ final class NodeMonitor implements AutoCloseable {
     // Only the polling thread accesses these.
     private @Nullable Lineage lineage;
     private long commandCount;
+    private String comparedReplicationId = "";
+    private long comparisonNanos;
     private long addressCheckNanos = addressConfirmedNanos;
 
     NodeMonitor(ValkeyNode node) {
@@ -210,6 +212,13 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private Proof proveHistory(ValkeyConnection connection, ServerInfo info, long requestNanos) {
+        // Other processes may have recorded commits that this one has missed. Rows that are read first would stay
+        // cached.
+        if (!info.getReplicationId().equals(comparedReplicationId) || hasElapsed(comparisonNanos, PROOF_LIFETIME)) {
+            node.getHistory().refreshRequiredPosition();
+        }
+        comparedReplicationId = info.getReplicationId();
+        comparisonNanos = System.nanoTime();
         CommitHistory.Comparison comparison = node.isRebuildable()
                 ? new CommitHistory.Comparison(0, 0, null)
                 : node.getHistory().compareWithServer(connection);

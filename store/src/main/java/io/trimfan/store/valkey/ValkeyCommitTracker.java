@@ -4,7 +4,9 @@ import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static io.trimfan.store.backend.StoreFutures.awaitSuccess;
 
 import io.trimfan.store.backend.CommitTracker;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Exposes the {@link CommitHistory} of a node. */
@@ -38,6 +40,11 @@ record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer, Atomi
         node.getHistory().requirePosition(position);
         // Without an answer, the last proof expires.
         awaitSuccess(node.getMonitor().requestPoll(), ReadLimiter.TIMEOUT);
+    }
+
+    @Override
+    public void setPositionSource(Supplier<Optional<Position>> source) {
+        node.getHistory().setPositionSource(source);
     }
 
     @Override

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -482,6 +483,50 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
         primary.restartWithData(intactData);
 
         waitForRevision(1, revision);
+    }
+
+    @Test
+    void knownPositionDoesNotHideALaterOneWhileTheServerIsDown() {
+        writeRow(1);
+        CommitTracker tracker = requireNonNull(store.findCommitTracker());
+        CommitTracker.Position recordedPosition = tracker.getLatestPosition();
+        writeRow(2);
+        primary.killProcess();
+
+        tracker.requirePosition(recordedPosition);
+
+        assertThat(tracker.getLatestPosition()).isGreaterThan(recordedPosition);
+    }
+
+    @Test
+    void restartedServerIsComparedWithTheRecordedPosition() throws IOException {
+        writeRow(1);
+        CommitTracker tracker = requireNonNull(store.findCommitTracker());
+        CommitTracker.Position position = tracker.getLatestPosition();
+        tracker.setPositionSource(
+                () -> Optional.of(new CommitTracker.Position(position.epoch(), position.commitCount() + 100)));
+
+        primary.restartWithData(primary.copyData());
+
+        await().atMost(ValkeyServer.TIMEOUT)
+                .until(() -> store.getShardStates().getFirst().status() == Status.REGRESSED);
+    }
+
+    @Test
+    void importUnderTheSameNameDoesNotGiveUpLaterCommits() throws IOException {
+        writeRow(1);
+        long importMicros = 1000 * (System.currentTimeMillis() + 1);
+        await().until(() -> 1000 * System.currentTimeMillis() > importMicros);
+        writeRow(2);
+        String importField =
+                "import@" + requireNonNull(store.findCommitTracker()).getStoreName();
+
+        // One script, so that no poll sees the emptied server without its import.
+        primary.runCommand(
+                "EVAL \"redis.call('FLUSHALL') redis.call('HSET', KEYS[1], ARGV[1], ARGV[2])\" 1 trimfan:history:v1:{379} %s %d"
+                        .formatted(importField, importMicros));
+
+        assertRegressed(1);
     }
 
     @Test
