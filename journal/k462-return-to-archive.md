@@ -6,6 +6,6 @@
 
 **Fix.** It now removes every current log, and copies the archive.
 
-**Test.** None in the build: it is an instruction, which was run with real members.
+**Test.** None in the build: it is an instruction, and the tester's control, which empties the other members, passes.
 
 **Cost.** None.

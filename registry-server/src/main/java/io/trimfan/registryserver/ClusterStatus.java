@@ -63,6 +63,11 @@ record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean 
                 || (!hasContent && others.stream().anyMatch(other -> other.conflictsWith(this)));
     }
 
+    /** Whether a quorum with the member of {@code serving} is in another epoch, whose zxids may mean other changes than this log's. */
+    boolean mayDivergeFrom(ClusterStatus serving) {
+        return serving.committed && hasSameCluster(serving) && serving.cluster.epoch() != cluster.epoch();
+    }
+
     /** A restore fills a new cluster with all but the partitions, and then gives it the backup's ID and a later epoch. */
     private boolean isSucceededBy(ClusterStatus other) {
         return other.committed

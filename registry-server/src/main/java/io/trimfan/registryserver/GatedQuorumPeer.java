@@ -174,7 +174,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         Path archiveDirectory =
                 options.dataDirectory().resolve("superseded-" + Instant.now().toEpochMilli());
         LOGGER.warn(
-                "Moving the log of {} to {}, because a quorum has a later epoch, or its cluster is unused",
+                "Moving the log of {} to {}, because a quorum has another epoch, or its cluster is unused",
                 clusterStatus.cluster(),
                 archiveDirectory);
         try {
@@ -223,6 +223,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         List<MemberStatus> reachable = new ArrayList<>();
         List<ClusterStatus> clusters = new ArrayList<>();
         List<Integer> unreachableIds = new ArrayList<>();
+        boolean mayDiverge = false;
         for (int memberId = 1; memberId <= options.members().size(); memberId++) {
             MemberStatus status = memberId == self.id() ? self : statusExchange.fetchStatus(memberId);
             ClusterStatus cluster = memberId == self.id() || status == null
@@ -233,9 +234,11 @@ final class GatedQuorumPeer extends QuorumPeer {
             } else {
                 reachable.add(status);
                 clusters.add(cluster);
+                mayDiverge |= status.serving() && clusterStatus.mayDivergeFrom(cluster);
             }
         }
-        if (clusterStatus.isSupersededBy(clusters, options.members().size())) {
+        if (mayDiverge
+                || clusterStatus.isSupersededBy(clusters, options.members().size())) {
             archiveLog();
             return Decision.WAIT;
         }

@@ -49,6 +49,14 @@ class ClusterStatusTest {
         assertThat(interrupted.isSupersededBy(List.of(OWN), 3)).isFalse();
     }
 
+    @Test
+    void logMayDivergeFromAQuorumInAnyOtherEpochOfItsCluster() {
+        assertThat(OWN.mayDivergeFrom(createStatus("a", 9))).isTrue();
+        assertThat(OWN.mayDivergeFrom(createStatus("a", 11))).isTrue();
+        assertThat(OWN.mayDivergeFrom(OWN)).isFalse();
+        assertThat(OWN.mayDivergeFrom(createStatus("b", 11))).isFalse();
+    }
+
     private static ClusterStatus createStatus(String clusterId, long epoch) {
         return new ClusterStatus(1, new ClusterRecord(clusterId, epoch), true, true, true);
     }

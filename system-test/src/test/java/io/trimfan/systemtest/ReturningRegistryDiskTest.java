@@ -15,6 +15,7 @@ import io.trimfan.registry.storage.Transaction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -71,6 +72,10 @@ class ReturningRegistryDiskTest {
         await().atMost(TestCluster.TIMEOUT)
                 .until(() -> Files.readString(processes.getLogFile(MEMBERS.getFirst()))
                         .contains("Not joining"));
+        await().during(Duration.ofSeconds(5))
+                .atMost(TestCluster.TIMEOUT)
+                .until(() ->
+                        cluster.sendGet(MEMBERS.getFirst(), "/health/ready").statusCode() == 503);
         processes.killNode(MEMBERS.getFirst());
         MoreFiles.deleteRecursively(
                 processes.getDataDirectory(MEMBERS.getFirst()), RecursiveDeleteOption.ALLOW_INSECURE);
