@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes to a shard of one node, on a simulated clock that is also the shard's. */
 class ShardWriterTest {
@@ -66,6 +67,16 @@ class ShardWriterTest {
         CompletableFuture<?> write = startWrite(delayMillis, this::commitUnlessLate);
 
         scheduler.advanceToMillis(15_000);
+
+        assertThat(write).isCompleted();
+    }
+
+    @Test
+    @ExpectedToFail("K471: the timeout bounds the delay that a repeated batch is allowed")
+    void verySlowWriterChangesAnEntityThatOthersKeepChanging() {
+        CompletableFuture<?> write = startWrite(6000, this::commitUnlessLate);
+
+        scheduler.advanceToMillis(30_000);
 
         assertThat(write).isCompleted();
     }
