@@ -77,7 +77,9 @@ final class VoteGuard {
                 .map(latestStates::get)
                 .anyMatch(state -> state != null && !state.lastEntry().equals(LogPosition.NONE));
         boolean mayOpen = missingVoterIds.isEmpty() && (hasEntries || isOriginalDisk || otherVoterIds.isEmpty());
-        if (!mayOpen && !open && isOverridden && hasEntries) {
+        // A new shard may lose two disks before any node has an entry.
+        boolean isUnused = missingVoterIds.isEmpty() && newest.get().lastEntry().equals(LogPosition.NONE);
+        if (!mayOpen && !open && isOverridden && (hasEntries || isUnused)) {
             // Any of these may be a voter whose promotion the other logs lack.
             Set<Integer> unreadIds = Sets.difference(expectedLogIds, latestStates.keySet());
             missingVoterIds = new TreeSet<>(Sets.union(missingVoterIds, unreadIds));

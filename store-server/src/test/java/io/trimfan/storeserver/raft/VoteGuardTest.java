@@ -118,6 +118,18 @@ final class VoteGuardTest {
         assertThat(guard.isOpen()).isTrue();
     }
 
+    @Test
+    void overrideStartsTheLogIfNoNodeHasOrLoadsOne() {
+        VoteGuard guard = new VoteGuard(1, true, false);
+        PollRound round = new PollRound(0, Map.of(1, EMPTY_STATE, 2, EMPTY_STATE, 3, EMPTY_STATE));
+
+        guard.recordRound(round, true, Set.of(4));
+        assertThat(guard.isOpen()).isFalse();
+
+        guard.recordRound(round, true, Set.of());
+        assertThat(guard.isOpen()).isTrue();
+    }
+
     private static LogState createState(LogPosition lastEntry, Integer... voterIds) {
         return new LogState(lastEntry.term(), lastEntry, false, null, null, List.of(Set.of(voterIds)));
     }
