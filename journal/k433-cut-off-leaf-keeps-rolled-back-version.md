@@ -12,4 +12,4 @@ Keeping the target until the canary has loaded was rejected: a leaf would need t
 
 **Test.** `FaultScenarioTest.replicaThatFollowedARollbackAnswersInsteadOfOneThatCannot`.
 
-**Cost.** During a rollback, the replicas that have switched take all calls for which they have capacity.
+**Cost.** During a rollback, the replicas that have switched take all calls for which they have capacity. With two of three replicas stale, a tester saw 7% and 18% of requests refused on shared cores, without a control run.

@@ -164,7 +164,10 @@ public final class ModelManager {
         if (released || isNewEpoch) {
             releaseCount++;
         }
-        if (activeModel != null && hasReusedName(activeModel)) {
+        // The digests cover only the assigned model, so a version of the previous one does not outlast an epoch.
+        if (activeModel != null
+                && (hasReusedName(activeModel)
+                        || (isNewEpoch && !activeModel.getName().model().equals(deployment.model())))) {
             activateModel(findLatestStableModel(deployment));
         }
     }

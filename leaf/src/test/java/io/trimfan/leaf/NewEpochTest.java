@@ -146,6 +146,21 @@ class NewEpochTest {
     }
 
     @Test
+    void versionOfThePreviousModelServesOnlyUntilANewEpoch() {
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+        Topology reassigned = TOPOLOGY.assignModel("share", List.of("p0"));
+        Deployment share = Deployment.of("share", "1", 1, CHANGE);
+        models.updateDesiredState(new DesiredState(reassigned, share));
+        scheduler.advanceToMillis(2000);
+        assertActiveVersion("2", "likes");
+
+        models.updateDesiredState(new DesiredState(reassigned, share.withEpoch(2)));
+        scheduler.advanceToMillis(3000);
+
+        assertThat(models.getState().activeModel()).isNull();
+    }
+
+    @Test
     void reusedNameIsDetectedWithinAnEpoch() {
         registry = createFailingRegistry(Code.UNAVAILABLE);
 

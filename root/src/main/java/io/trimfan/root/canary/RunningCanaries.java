@@ -14,7 +14,7 @@ import java.util.Map;
 public final class RunningCanaries {
     private volatile Map<String, RunningCanary> canaryByModel = Map.of();
     private volatile Map<String, String> stableVersionByModel = Map.of();
-    private volatile Map<String, List<String>> versionsInUseByModel = Map.of();
+    private volatile Map<String, Deployment> deploymentByModel = Map.of();
 
     public synchronized void updateDeployments(List<Deployment> deployments) {
         ImmutableMap.Builder<String, RunningCanary> updated = ImmutableMap.builder();
@@ -31,8 +31,9 @@ public final class RunningCanaries {
                                 !stableVersionByModel.containsKey(model)));
             }
         }
-        versionsInUseByModel =
-                deployments.stream().collect(toUnmodifiableMap(Deployment::model, Deployment::listVersionsInUse));
+        deploymentByModel = deployments.stream()
+                .filter(deployment -> !deployment.listVersionsInUse().isEmpty())
+                .collect(toUnmodifiableMap(Deployment::model, deployment -> deployment));
         // In this order, a request that no longer sees a promoted canary sees it as stable.
         stableVersionByModel =
                 deployments.stream().collect(toUnmodifiableMap(Deployment::model, Deployment::stableVersion));
@@ -48,10 +49,13 @@ public final class RunningCanaries {
                         Maps.transformValues(canaries, canary -> new CanaryAssignment(canary, userId, requestId)));
     }
 
-    /** Whether {@code model} is deployed, and {@code version} is neither live nor a rollback target, as after its rollback. */
-    public boolean isWithdrawnVersion(String model, String version) {
-        List<String> versions = versionsInUseByModel.getOrDefault(model, List.of());
-        return !versions.isEmpty() && !versions.contains(version);
+    /** Whether {@code model} is deployed, and {@code version} is not stable, a rollback target or the leaf's canary. */
+    public boolean isWithdrawnVersion(String model, String version, String leafId) {
+        Deployment deployment = deploymentByModel.get(model);
+        return deployment != null
+                && !version.equals(deployment.stableVersion())
+                && !deployment.previousVersions().contains(version)
+                && !version.equals(deployment.selectVersion(leafId));
     }
 
     public boolean isStableVersion(String model, String version) {

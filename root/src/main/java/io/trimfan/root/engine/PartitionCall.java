@@ -300,6 +300,7 @@ final class PartitionCall implements Attempt.Listener {
         return target.selectConnection(
                 replicas,
                 this::isEligible,
+                attempts.isEmpty(),
                 context.input().avoidedLeafIds(),
                 context.input().replicaSeed(),
                 nowNanos);

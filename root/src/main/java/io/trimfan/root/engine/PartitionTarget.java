@@ -61,11 +61,16 @@ record PartitionTarget(
                 : connection.getDefaultVersion();
     }
 
-    /** Prefers a replica with the user's version, then one with a current version of the assigned model. Any other's scores are better than none. */
+    /**
+     * Prefers a replica with the user's version, then one with a current version of the assigned model. Any other's scores are better than none.
+     *
+     * @param isFirstAttempt whether an ejected replica keeps that preference. Later attempts must reach one that answers.
+     */
     @Nullable
     LeafConnection selectConnection(
             ReplicaSet replicas,
             Predicate<LeafConnection> filter,
+            boolean isFirstAttempt,
             Set<String> avoidedLeafIds,
             long seed,
             long nowNanos) {
@@ -75,7 +80,11 @@ record PartitionTarget(
         if (connection == null) {
             connection = replicas.selectConnection(filter.and(this::isUpToDate), avoidedLeafIds, seed, nowNanos);
         }
-        return connection != null ? connection : replicas.selectConnection(filter, avoidedLeafIds, seed, nowNanos);
+        if (connection != null && (isFirstAttempt || !connection.isEjected(nowNanos))) {
+            return connection;
+        }
+        LeafConnection other = replicas.selectConnection(filter, avoidedLeafIds, seed, nowNanos);
+        return connection == null || (other != null && !other.isEjected(nowNanos)) ? other : connection;
     }
 
     boolean isShadow() {

@@ -142,7 +142,8 @@ final class ScoringRequest implements FanOut.Listener {
         ReplicaSet replicas = getWorker().connections().getReplicaSet(target.partition());
         return new TransferPolicy.Route(
                 target,
-                target.selectConnection(replicas, _ -> true, avoidedLeafIds, replicaSeed, nowNanos),
+                target.selectConnection(
+                        replicas, _ -> true, /* isFirstAttempt= */ true, avoidedLeafIds, replicaSeed, nowNanos),
                 replicas.listServingConnections());
     }
 

@@ -114,7 +114,7 @@ public final class LeafConnection implements LinkListener {
     /** Whether the leaf, which must be serving, has not followed the rollback of its default version. */
     public boolean hasWithdrawnVersion() {
         Announcement version = getDefaultVersion();
-        return context.view().getCanaries().isWithdrawnVersion(version.model(), version.version());
+        return context.view().getCanaries().isWithdrawnVersion(version.model(), version.version(), getLeafId());
     }
 
     /** Returns the canary by user that the leaf has loaded, and scores when a frame names it. */

@@ -242,7 +242,7 @@ public final class ReplicaSet {
 
     private static boolean isUsable(Replica replica, long nowNanos) {
         return switch (replica.getHealth()) {
-            case SERVING -> true;
+            case SERVING -> !requireNonNull(replica.getConnection()).hasWithdrawnVersion();
             case EJECTED ->
                 requireNonNull(replica.getConnection()).getDetector().getSilenceNanos(nowNanos)
                         < MAX_USABLE_LATENCY_NANOS;

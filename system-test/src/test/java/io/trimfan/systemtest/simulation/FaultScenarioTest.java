@@ -565,26 +565,12 @@ class FaultScenarioTest {
 
     @Test
     void replicaThatFollowedARollbackAnswersInsteadOfOneThatCannot() {
-        String firstVersion = promoteNewVersion("click");
-        cluster.getLeafProcess("p1-1").registryReachable = false;
-        cluster.registry.startUserCanary(
-                "click", Canary.selectUsers(cluster.registry.publishVersion("click", _ -> true), 5, Canary.Mode.USERS));
-        cluster.events.advanceMillis(2000);
-        cluster.registry.rollBack("click", firstVersion);
-        cluster.events.advanceMillis(8000);
-
-        assertThat(cluster.runTraffic(1000))
-                .isNotEmpty()
-                .allMatch(CheckedRequest::isComplete)
-                .flatExtracting(ScoreResult::results)
-                .filteredOn(result -> result.model().equals("click"))
-                .extracting(PartitionResult::version)
-                .containsOnly(firstVersion);
+        assertCompleteWithoutVersion(cluster, rollBackWithoutLeaves(cluster, List.of("p1-1")));
     }
 
     @Test
     void reassignedPartitionDoesNotAnswerWithAVersionThatWasRolledBack() {
-        String firstVersion = promoteNewVersion("click");
+        String firstVersion = promoteNewVersion(cluster, "click");
         cluster.getLeafProcess("p1-0").registryReachable = false;
         cluster.getLeafProcess("p1-1").registryReachable = false;
         cluster.registry.assignModel("share", List.of("p1"));
@@ -597,8 +583,63 @@ class FaultScenarioTest {
                 .containsOnly(List.of(new MissingPartition("p1", Reason.UNAVAILABLE)));
     }
 
+    @Test
+    void shadowOfARolledBackVersionDoesNotPutAStaleLeafBackInUse() {
+        String staleVersion = rollBackWithoutLeaves(cluster, List.of("p1-1"));
+        cluster.registry.startUserCanary("click", Canary.selectUsers(staleVersion, 1, Canary.Mode.SHADOW));
+        cluster.events.advanceMillis(8000);
+
+        assertCompleteWithoutVersion(cluster, staleVersion);
+    }
+
+    @Test
+    void callFailsOverToAStaleLeafIfTheCurrentOnesArePaused() {
+        try (SimulatedCluster large = new SimulatedCluster(1, 3)) {
+            var _ = rollBackWithoutLeaves(large, List.of("p1-2"));
+            large.getLeafProcess("p1-0").pauseMillis(8000);
+            large.getLeafProcess("p1-1").pauseMillis(8000);
+            large.runTraffic(1000);
+
+            assertThat(large.runTraffic(1000)).isNotEmpty().allMatch(CheckedRequest::isComplete);
+        }
+    }
+
+    @Test
+    void rootLeavesASubsetOfStaleLeaves() {
+        try (SimulatedCluster large = new SimulatedCluster(1, 12)) {
+            String staleVersion = rollBackWithoutLeaves(
+                    large,
+                    IntStream.range(0, 11).mapToObj(index -> "p1-" + index).toList());
+
+            assertCompleteWithoutVersion(large, staleVersion);
+        }
+    }
+
+    private static void assertCompleteWithoutVersion(SimulatedCluster cluster, String version) {
+        assertThat(cluster.runTraffic(1000))
+                .isNotEmpty()
+                .allMatch(CheckedRequest::isComplete)
+                .flatExtracting(ScoreResult::results)
+                .noneMatch(result ->
+                        result.model().equals("click") && result.version().equals(version));
+    }
+
+    /** Returns the version of "click" that {@code leafIds} keep, because a canary has displaced their rollback target. */
+    private static String rollBackWithoutLeaves(SimulatedCluster cluster, List<String> leafIds) {
+        String firstVersion = promoteNewVersion(cluster, "click");
+        String staleVersion =
+                cluster.registry.getState().deployments().get("click").stableVersion();
+        leafIds.forEach(leafId -> cluster.getLeafProcess(leafId).registryReachable = false);
+        cluster.registry.startUserCanary(
+                "click", Canary.selectUsers(cluster.registry.publishVersion("click", _ -> true), 5, Canary.Mode.USERS));
+        cluster.events.advanceMillis(2000);
+        cluster.registry.rollBack("click", firstVersion);
+        cluster.events.advanceMillis(8000);
+        return staleVersion;
+    }
+
     /** Returns the previous stable version. */
-    private String promoteNewVersion(String model) {
+    private static String promoteNewVersion(SimulatedCluster cluster, String model) {
         String previousVersion =
                 cluster.registry.getState().deployments().get(model).stableVersion();
         cluster.registry.startCanary(model, cluster.registry.publishVersion(model, _ -> true), 100);
