@@ -10,5 +10,4 @@ outlives the loss, it stays unnoticed, as part of [record 18](record-18-loss-wit
 
 **Test.** `ValkeyStandaloneSafetyTest.importUnderTheSameNameDoesNotGiveUpLaterCommits`.
 
-**Cost.** This compares a root's clock with the server's. A root whose clock is ahead can ask for an `accept-store-restore` that is not
-needed.
+**Cost.** Its first form caused [K503](k503-restore-voided-by-mistake.md).

@@ -68,6 +68,13 @@ record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean 
         return serving.committed && hasSameCluster(serving) && serving.cluster.epoch() != cluster.epoch();
     }
 
+    /** An earlier epoch needs a majority of {@code serving}, because a leader that was paused still reports that it serves. */
+    boolean isReplacedBy(List<ClusterStatus> serving, int memberCount) {
+        List<ClusterStatus> diverging =
+                serving.stream().filter(this::mayDivergeFrom).toList();
+        return diverging.size() > memberCount / 2 || diverging.stream().anyMatch(this::isSucceededBy);
+    }
+
     /** A restore fills a new cluster with all but the partitions, and then gives it the backup's ID and a later epoch. */
     private boolean isSucceededBy(ClusterStatus other) {
         return other.committed

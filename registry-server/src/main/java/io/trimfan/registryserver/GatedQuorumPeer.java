@@ -223,7 +223,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         List<MemberStatus> reachable = new ArrayList<>();
         List<ClusterStatus> clusters = new ArrayList<>();
         List<Integer> unreachableIds = new ArrayList<>();
-        boolean mayDiverge = false;
+        List<ClusterStatus> servingClusters = new ArrayList<>();
         for (int memberId = 1; memberId <= options.members().size(); memberId++) {
             MemberStatus status = memberId == self.id() ? self : statusExchange.fetchStatus(memberId);
             ClusterStatus cluster = memberId == self.id() || status == null
@@ -234,15 +234,18 @@ final class GatedQuorumPeer extends QuorumPeer {
             } else {
                 reachable.add(status);
                 clusters.add(cluster);
-                mayDiverge |= status.serving() && clusterStatus.mayDivergeFrom(cluster);
+                if (status.serving()) {
+                    servingClusters.add(cluster);
+                }
             }
         }
-        if (mayDiverge
+        if (clusterStatus.isReplacedBy(servingClusters, options.members().size())
                 || clusterStatus.isSupersededBy(clusters, options.members().size())) {
             archiveLog();
             return Decision.WAIT;
         }
-        if (isBlockedByOtherCluster(reachable, clusters)) {
+        if (servingClusters.stream().anyMatch(clusterStatus::mayDivergeFrom)
+                || isBlockedByOtherCluster(reachable, clusters)) {
             return Decision.WAIT;
         }
         Decision decision =

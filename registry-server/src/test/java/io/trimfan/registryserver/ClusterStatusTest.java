@@ -6,6 +6,7 @@ import io.trimfan.registry.storage.ClusterRecord;
 import java.util.List;
 import org.apache.zookeeper.server.DataTree;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterStatusTest {
     private static final ClusterStatus OWN = createStatus("a", 10);
@@ -55,6 +56,20 @@ class ClusterStatusTest {
         assertThat(OWN.mayDivergeFrom(createStatus("a", 11))).isTrue();
         assertThat(OWN.mayDivergeFrom(OWN)).isFalse();
         assertThat(OWN.mayDivergeFrom(createStatus("b", 11))).isFalse();
+    }
+
+    @Test
+    void earlierEpochReplacesALogOnlyIfAMajorityServesIt() {
+        ClusterStatus earlier = createStatus("a", 9);
+        assertThat(OWN.isReplacedBy(List.of(earlier), 3)).isFalse();
+        assertThat(OWN.isReplacedBy(List.of(earlier, earlier), 3)).isTrue();
+        assertThat(OWN.isReplacedBy(List.of(createStatus("a", 11)), 3)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("K505: a log with a partition looks like that of another cluster that is in use")
+    void logWithAPartitionThatMissedARestoreIsSuperseded() {
+        assertThat(createStatus("b", 5).isSupersededBy(List.of(OWN, OWN), 3)).isTrue();
     }
 
     private static ClusterStatus createStatus(String clusterId, long epoch) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class VoteGuardTest {
     private static final int SEED_COUNT = 20_000;
@@ -128,6 +129,18 @@ final class VoteGuardTest {
 
         guard.recordRound(round, true, Set.of());
         assertThat(guard.isOpen()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "K492: a log that Ratis has truncated to nothing looks like that of a new shard in its first election")
+    void originalDiskThatHasLostItsEntriesStartsNoLog() {
+        VoteGuard guard = new VoteGuard(1, true, true);
+        LogState truncated = new LogState(4, LogPosition.NONE, false, null, null, EMPTY_STATE.voterSets());
+
+        guard.recordRound(new PollRound(0, Map.of(1, truncated, 2, truncated, 3, EMPTY_STATE)), false, Set.of());
+
+        assertThat(guard.isOpen()).isFalse();
     }
 
     private static LogState createState(LogPosition lastEntry, Integer... voterIds) {

@@ -2,10 +2,11 @@ package io.trimfan.store.valkey;
 
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static io.trimfan.store.backend.StoreFutures.awaitSuccess;
+import static io.trimfan.store.backend.StoreFutures.hasElapsed;
 import static io.trimfan.store.valkey.ValkeyKeys.encodeText;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.lettuce.core.ScoredValue;
 import io.lettuce.core.ScriptOutputType;
@@ -14,6 +15,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.store.backend.CommitTracker.Position;
 import io.trimfan.store.backend.StoreFutures;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,11 +56,10 @@ final class CommitHistory {
     @GuardedBy("this")
     private long acknowledgedEpoch;
 
-    @GuardedBy("this")
-    private long lastSeenEpoch;
+    private record TimedCommit(long epoch, long nanoTime) {}
 
-    @GuardedBy("this")
-    private long lastSeenMicros;
+    /** The latest commit that this process saw happen. */
+    private volatile @Nullable TimedCommit latestCommit;
 
     private volatile Supplier<Optional<Position>> positionSource = Optional::empty;
 
@@ -116,7 +117,8 @@ final class CommitHistory {
 
     synchronized void rememberAcknowledgedCommit(long epoch, long commitCount) {
         acknowledgedEpoch = Math.max(acknowledgedEpoch, epoch);
-        rememberSeenCommits(epoch, commitCount);
+        latestCommit = new TimedCommit(epoch, System.nanoTime());
+        rememberCommits(epoch, commitCount);
     }
 
     /** Polls before the comparison with {@code position} may have seen these in a regressed server, such as an unfinished restore. */
@@ -150,17 +152,26 @@ final class CommitHistory {
         return commitCountsByEpoch.getOrDefault(epoch, 0L) >= commitCount;
     }
 
-    private synchronized void rememberSeenCommits(long epoch, long commitCount) {
-        if (!isKnown(epoch, commitCount)) {
-            lastSeenEpoch = epoch;
-            lastSeenMicros = MILLISECONDS.toMicros(System.currentTimeMillis());
+    /** The first poll of an epoch does not show when its commits were made. */
+    private synchronized void rememberPolledCommits(long epoch, long commitCount) {
+        if (commitCountsByEpoch.containsKey(epoch) && !isKnown(epoch, commitCount)) {
+            latestCommit = new TimedCommit(epoch, System.nanoTime());
         }
         rememberCommits(epoch, commitCount);
     }
 
-    /** Whether another server took commits after an import began {@code importEpoch}, so that the import did not replace them. */
-    private synchronized boolean hasSeenCommitsAfterImport(long importEpoch) {
-        return lastSeenEpoch < importEpoch && lastSeenMicros > importEpoch;
+    /** Whether another server took a commit after an import began {@code importEpoch}, so that the import did not replace it. */
+    private boolean hasCommitAfterImport(ValkeyConnection connection, long importEpoch) {
+        TimedCommit commit = latestCommit;
+        if (commit == null || commit.epoch() >= importEpoch) {
+            return false;
+        }
+        // This compares ages, since the server's clock may differ from that of this process.
+        List<Long> serverTime = Lists.transform(
+                awaitResult(connection.getCommands().time()), part -> Long.parseLong(new String(part, US_ASCII)));
+        Duration importAge =
+                Duration.ofSeconds(serverTime.getFirst()).plus(serverTime.getLast() - importEpoch, ChronoUnit.MICROS);
+        return !hasElapsed(commit.nanoTime(), importAge);
     }
 
     private synchronized @Nullable Position getUnverifiedPosition() {
@@ -210,7 +221,7 @@ final class CommitHistory {
         Map<String, String> fields = new HashMap<>();
         awaitResult(commands.hgetall(ValkeyKeys.HISTORY))
                 .forEach((name, value) -> fields.put(new String(name, US_ASCII), new String(value, US_ASCII)));
-        if (hasSeenCommitsAfterImport(parseField(fields, importField))) {
+        if (hasCommitAfterImport(connection, parseField(fields, importField))) {
             awaitResult(commands.hdel(ValkeyKeys.HISTORY, encodeText(importField)));
             fields.remove(importField);
         }
@@ -232,7 +243,7 @@ final class CommitHistory {
         markVerified(comparedPosition);
         // The latest commit may still be on its way to the replicas, and a failover may then discard it.
         long epoch = parseField(fields, "epoch");
-        rememberSeenCommits(
+        rememberPolledCommits(
                 epoch,
                 parseField(fields, "replicas") == 0 ? parseField(fields, epoch) : parseReplicatedCount(fields, epoch));
         return new Comparison(0, floor, null);

@@ -516,17 +516,35 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
     void importUnderTheSameNameDoesNotGiveUpLaterCommits() throws IOException {
         writeRow(1);
         long importMicros = 1000 * (System.currentTimeMillis() + 1);
-        await().until(() -> 1000 * System.currentTimeMillis() > importMicros);
+        // The margin covers the round trip of the comparison.
+        await().atMost(ValkeyServer.TIMEOUT).until(() -> 1000 * (System.currentTimeMillis() - 2000) > importMicros);
         writeRow(2);
-        String importField =
-                "import@" + requireNonNull(store.findCommitTracker()).getStoreName();
 
-        // One script, so that no poll sees the emptied server without its import.
-        primary.runCommand(
-                "EVAL \"redis.call('FLUSHALL') redis.call('HSET', KEYS[1], ARGV[1], ARGV[2])\" 1 trimfan:history:v1:{379} %s %d"
-                        .formatted(importField, importMicros));
+        replaceRowsWithImport(importMicros);
 
         assertRegressed(1);
+    }
+
+    @Test
+    void importGivesUpCommitsThatWereOnlyFoundAfterIt() throws IOException {
+        writeRow(1);
+        long importMicros = 1000 * (System.currentTimeMillis() + 1);
+        await().atMost(ValkeyServer.TIMEOUT).until(() -> 1000 * (System.currentTimeMillis() - 2000) > importMicros);
+        reopenStore(primary.getUri());
+        CommitTracker tracker = requireNonNull(store.findCommitTracker());
+        tracker.checkPollSucceeds();
+
+        replaceRowsWithImport(importMicros);
+        tracker.checkPollSucceeds();
+
+        assertThat(store.getShardStates().getFirst().status()).isNotEqualTo(Status.REGRESSED);
+    }
+
+    /** Uses one script, so that no poll sees the emptied server without its import. */
+    private void replaceRowsWithImport(long importMicros) throws IOException {
+        primary.runCommand(
+                "EVAL \"redis.call('FLUSHALL') redis.call('HSET', KEYS[1], ARGV[1], ARGV[2])\" 1 trimfan:history:v1:{379} import@%s %d"
+                        .formatted(requireNonNull(store.findCommitTracker()).getStoreName(), importMicros));
     }
 
     @Test

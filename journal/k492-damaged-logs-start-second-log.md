@@ -1,0 +1,13 @@
+# K492: a shard whose three logs are gone starts an empty one (open)
+
+**Found by** an independent tester (a model) of the fixes to voters. One voter lost its disk, and the first entry of both others was damaged
+before any snapshot. The shard was healthy and empty, and a listener deleted the last copy.
+
+**Cause.** Ratis truncates a damaged log, and an original disk may start one.
+
+**Fix.** None was built. Refusing a disk whose term is above 0 would stop a new shard that is interrupted in its first election, which takes
+one fault instead of three.
+
+**Test.** `VoteGuardTest.originalDiskThatHasLostItsEntriesStartsNoLog`, expected to fail.
+
+**Cost.** None.
