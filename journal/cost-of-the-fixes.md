@@ -45,3 +45,14 @@ The same ran on commits 087c1288 and 24d9f9f7. All six runs passed with no wrong
 | p99, ms | 31.7, 23.7, 24.7 | 24.9, 24.5, 25.0 |
 | Root CPU per request, ms | 8.32, 7.58, 7.39 | 7.44, 7.58, 7.62 |
 | Leaf CPU per request, ms | 25.1, 22.5, 22.3 | 22.3, 22.5, 22.9 |
+
+And on commits 24d9f9f7 and a2909e90. All six runs passed with every response complete and no wrong score.
+
+| | 24d9f9f7 | a2909e90 |
+| --- | --- | --- |
+| p50, ms | 10.6, 10.2, 10.3 | 10.5, 11.0, 11.1 |
+| p99, ms | 22.8, 21.3, 21.5 | 22.2, 22.8, 24.6 |
+| Root CPU per request, ms | 6.76, 6.67, 6.78 | 6.93, 7.23, 7.25 |
+| Leaf CPU per request, ms | 21.3, 20.1, 20.4 | 20.4, 21.1, 21.3 |
+
+The medians of p50 and of the root's CPU time rose by 7%, and each later run used more of that time than any earlier one. The cause was not traced.
