@@ -113,6 +113,13 @@ public final class ModelManager {
             activateModel(null);
         } else if (deployment != null) {
             discardChangedVersions(deployment, desiredState.digests());
+            // The digests cover only the assigned model, so no digest could stop an unconfirmed version of the previous
+            // one.
+            if (activeModel != null
+                    && !activeModel.getName().model().equals(deployment.model())
+                    && !loadedModels.containsValue(activeModel)) {
+                activateModel(null);
+            }
             followDeployment(deployment);
         }
         LoadedModel standbyModel = findStandbyModel(deployment);
@@ -164,10 +171,7 @@ public final class ModelManager {
         if (released || isNewEpoch) {
             releaseCount++;
         }
-        // The digests cover only the assigned model, so a version of the previous one does not outlast an epoch.
-        if (activeModel != null
-                && (hasReusedName(activeModel)
-                        || (isNewEpoch && !activeModel.getName().model().equals(deployment.model())))) {
+        if (activeModel != null && hasReusedName(activeModel)) {
             activateModel(findLatestStableModel(deployment));
         }
     }

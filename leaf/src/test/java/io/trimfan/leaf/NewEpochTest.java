@@ -161,6 +161,19 @@ class NewEpochTest {
     }
 
     @Test
+    void versionOfAnEarlierEpochStopsWhenItsPartitionGetsAnotherModel() {
+        registry = createFailingRegistry(Code.UNAVAILABLE);
+        followDeployment(deployment.withEpoch(2), 2000);
+        assertActiveVersion("2", "likes");
+
+        models.updateDesiredState(
+                new DesiredState(TOPOLOGY.assignModel("share", List.of("p0")), Deployment.of("share", "1", 2, CHANGE)));
+        scheduler.advanceToMillis(3000);
+
+        assertThat(models.getState().activeModel()).isNull();
+    }
+
+    @Test
     void reusedNameIsDetectedWithinAnEpoch() {
         registry = createFailingRegistry(Code.UNAVAILABLE);
 

@@ -74,17 +74,19 @@ record PartitionTarget(
             Set<String> avoidedLeafIds,
             long seed,
             long nowNanos) {
-        LeafConnection connection = getUserVersion() == null
-                ? null
-                : replicas.selectConnection(filter.and(this::hasUserVersion), avoidedLeafIds, seed, nowNanos);
-        if (connection == null) {
-            connection = replicas.selectConnection(filter.and(this::isUpToDate), avoidedLeafIds, seed, nowNanos);
+        List<Predicate<LeafConnection>> preferences = getUserVersion() == null
+                ? List.of(this::isUpToDate, _ -> true)
+                : List.of(this::hasUserVersion, this::isUpToDate, _ -> true);
+        LeafConnection firstEjected = null;
+        for (Predicate<LeafConnection> preference : preferences) {
+            LeafConnection connection =
+                    replicas.selectConnection(filter.and(preference), avoidedLeafIds, seed, nowNanos);
+            if (connection != null && (isFirstAttempt || !connection.isEjected(nowNanos))) {
+                return connection;
+            }
+            firstEjected = firstEjected == null ? connection : firstEjected;
         }
-        if (connection != null && (isFirstAttempt || !connection.isEjected(nowNanos))) {
-            return connection;
-        }
-        LeafConnection other = replicas.selectConnection(filter, avoidedLeafIds, seed, nowNanos);
-        return connection == null || (other != null && !other.isEjected(nowNanos)) ? other : connection;
+        return firstEjected;
     }
 
     boolean isShadow() {

@@ -38,6 +38,7 @@ public final class ReplicaSet {
     private final HedgePolicy hedgePolicy;
     private final SlowReplicas slowReplicas;
     private final int rootOrdinal;
+    private final String partition;
     private final int partitionHash;
     private final List<Replica> replicas = new ArrayList<>();
     private Set<LeafEndpoint> registeredEndpoints = Set.of();
@@ -45,6 +46,7 @@ public final class ReplicaSet {
     private long linkLatencyNanos;
 
     ReplicaSet(WorkerContext context, String partition, int rootOrdinal) {
+        this.partition = partition;
         partitionHash = partition.hashCode();
         hedgePolicy = context.view().getHedgePolicy(partition);
         slowReplicas = context.view().getSlowReplicas(partition);
@@ -240,9 +242,15 @@ public final class ReplicaSet {
         return new SplittableRandom(seed + permutedIndex).nextDouble(1, 2);
     }
 
-    private static boolean isUsable(Replica replica, long nowNanos) {
+    private boolean isUpToDate(LeafConnection connection) {
+        String model = context.view().getTopology().findModel(partition);
+        return !connection.hasWithdrawnVersion()
+                && (model == null || model.equals(connection.getDefaultVersion().model()));
+    }
+
+    private boolean isUsable(Replica replica, long nowNanos) {
         return switch (replica.getHealth()) {
-            case SERVING -> !requireNonNull(replica.getConnection()).hasWithdrawnVersion();
+            case SERVING -> isUpToDate(requireNonNull(replica.getConnection()));
             case EJECTED ->
                 requireNonNull(replica.getConnection()).getDetector().getSilenceNanos(nowNanos)
                         < MAX_USABLE_LATENCY_NANOS;

@@ -565,7 +565,9 @@ class FaultScenarioTest {
 
     @Test
     void replicaThatFollowedARollbackAnswersInsteadOfOneThatCannot() {
-        assertCompleteWithoutVersion(cluster, rollBackWithoutLeaves(cluster, List.of("p1-1")));
+        var _ = rollBackWithoutLeaves(cluster, List.of("p1-1"));
+
+        assertCompleteWithStableVersion(cluster);
     }
 
     @Test
@@ -589,7 +591,7 @@ class FaultScenarioTest {
         cluster.registry.startUserCanary("click", Canary.selectUsers(staleVersion, 1, Canary.Mode.SHADOW));
         cluster.events.advanceMillis(8000);
 
-        assertCompleteWithoutVersion(cluster, staleVersion);
+        assertCompleteWithStableVersion(cluster);
     }
 
     @Test
@@ -607,21 +609,62 @@ class FaultScenarioTest {
     @Test
     void rootLeavesASubsetOfStaleLeaves() {
         try (SimulatedCluster large = new SimulatedCluster(1, 12)) {
-            String staleVersion = rollBackWithoutLeaves(
+            var _ = rollBackWithoutLeaves(
                     large,
                     IntStream.range(0, 11).mapToObj(index -> "p1-" + index).toList());
 
-            assertCompleteWithoutVersion(large, staleVersion);
+            assertCompleteWithStableVersion(large);
         }
     }
 
-    private static void assertCompleteWithoutVersion(SimulatedCluster cluster, String version) {
+    @Test
+    void rootLeavesASubsetWithThePreviousModel() {
+        try (SimulatedCluster large = new SimulatedCluster(1, 12)) {
+            IntStream.range(0, 11).forEach(index -> large.getLeafProcess("p1-" + index).registryReachable = false);
+            large.registry.assignModel("share", List.of("p1"));
+            large.events.advanceMillis(8000);
+
+            assertThat(large.runTraffic(1000))
+                    .isNotEmpty()
+                    .allMatch(CheckedRequest::isComplete)
+                    .flatExtracting(ScoreResult::results)
+                    .filteredOn(result -> result.partition().equals("p1"))
+                    .extracting(PartitionResult::model)
+                    .containsOnly("share");
+        }
+    }
+
+    @Test
+    void failoverFromPausedCanaryLeavesPrefersTheStableVersionToAStaleOne() {
+        try (SimulatedCluster large = new SimulatedCluster(1, 4)) {
+            String staleVersion = rollBackWithoutLeaves(large, List.of("p1-3"));
+            large.getLeafProcess("p1-2").registryReachable = false;
+            large.registry.startUserCanary(
+                    "click",
+                    Canary.selectUsers(large.registry.publishVersion("click", _ -> true), 99, Canary.Mode.USERS));
+            large.events.advanceMillis(2000);
+            large.getLeafProcess("p1-0").pauseMillis(8000);
+            large.getLeafProcess("p1-1").pauseMillis(8000);
+            large.runTraffic(1000);
+
+            assertThat(large.runTraffic(1000))
+                    .isNotEmpty()
+                    .allMatch(CheckedRequest::isComplete)
+                    .flatExtracting(ScoreResult::results)
+                    .noneMatch(result ->
+                            result.model().equals("click") && result.version().equals(staleVersion));
+        }
+    }
+
+    private static void assertCompleteWithStableVersion(SimulatedCluster cluster) {
         assertThat(cluster.runTraffic(1000))
                 .isNotEmpty()
                 .allMatch(CheckedRequest::isComplete)
                 .flatExtracting(ScoreResult::results)
-                .noneMatch(result ->
-                        result.model().equals("click") && result.version().equals(version));
+                .filteredOn(result -> result.model().equals("click"))
+                .extracting(PartitionResult::version)
+                .containsOnly(
+                        cluster.registry.getState().deployments().get("click").stableVersion());
     }
 
     /** Returns the version of "click" that {@code leafIds} keep, because a canary has displaced their rollback target. */
