@@ -11,4 +11,4 @@ clock.
 
 **Test.** `ValkeyStandaloneSafetyTest.importGivesUpCommitsThatWereOnlyFoundAfterIt`. Only the tester's script covers the clock.
 
-**Cost.** None.
+**Cost.** A root that started after the last write no longer notices K454's spare. That is part of [record 18](record-18-loss-without-a-running-root.md).

@@ -126,11 +126,15 @@ public final class RegistryServer implements AutoCloseable {
             while (true) {
                 if (peer.isServing()) {
                     EpochTrigger trigger = new EpochTrigger(peer.getCurrentEpoch(), listEpochReports());
-                    if (trigger.equals(handledTrigger) || tryInitializeCluster(trigger.leaderEpoch())) {
+                    // A follower of a paused leader still counts as serving, so an override needs a proof of the
+                    // quorum.
+                    boolean isOverridden = override.isPresent();
+                    if ((trigger.equals(handledTrigger) && !isOverridden)
+                            || tryInitializeCluster(trigger.leaderEpoch())) {
                         handledTrigger = trigger;
                         recordCommittedCluster();
                         isInitialized = true;
-                        if (peer.isServing()) {
+                        if (peer.isServing() && (isOverridden || !override.isPresent())) {
                             override.deleteFile();
                         }
                     }

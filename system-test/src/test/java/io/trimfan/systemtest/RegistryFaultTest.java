@@ -16,6 +16,7 @@ import io.trimfan.registry.admin.GarbageCollector;
 import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
 import io.trimfan.registry.storage.RegistryPaths;
+import io.trimfan.registryserver.QuorumOverride;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,20 @@ class RegistryFaultTest {
             MoreFiles.deleteRecursively(blockedFile, RecursiveDeleteOption.ALLOW_INSECURE);
         }
         processes.waitUntilReady(member);
+    }
+
+    @Test
+    void followerOfAPausedLeaderReportsNoForcedQuorum() {
+        List<String> members = listMembersLeaderFirst();
+        QuorumOverride override = new QuorumOverride(processes.getDataDirectory(members.get(1)));
+        processes.pauseNode(members.get(0));
+        processes.killNode(members.get(2));
+        try {
+            assertThatThrownBy(() -> override.forceQuorum(ELECTION_TIME)).hasMessageContaining("no quorum formed");
+        } finally {
+            processes.resumeNode(members.get(0));
+            MEMBERS.forEach(processes::killNode);
+        }
     }
 
     @Test

@@ -171,7 +171,12 @@ final class CommitHistory {
                 awaitResult(connection.getCommands().time()), part -> Long.parseLong(new String(part, US_ASCII)));
         Duration importAge =
                 Duration.ofSeconds(serverTime.getFirst()).plus(serverTime.getLast() - importEpoch, ChronoUnit.MICROS);
-        return !hasElapsed(commit.nanoTime(), importAge);
+        if (hasElapsed(commit.nanoTime(), importAge)) {
+            // A later correction of the server's clock must not change the result.
+            latestCommit = null;
+            return false;
+        }
+        return true;
     }
 
     private synchronized @Nullable Position getUnverifiedPosition() {

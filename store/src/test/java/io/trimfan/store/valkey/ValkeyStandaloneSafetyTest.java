@@ -540,6 +540,21 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
         assertThat(store.getShardStates().getFirst().status()).isNotEqualTo(Status.REGRESSED);
     }
 
+    @Test
+    void acceptedImportIsNotJudgedAgainAfterTheClockChanges() throws IOException {
+        writeRow(1);
+        CommitTracker tracker = requireNonNull(store.findCommitTracker());
+        long epoch = tracker.getLatestPosition().epoch();
+        replaceRowsWithImport(1000 * (System.currentTimeMillis() + 3_600_000));
+        tracker.checkPollSucceeds();
+
+        // A clock that is set forward makes the import look older.
+        replaceRowsWithImport(epoch + 1);
+        tracker.checkPollSucceeds();
+
+        assertThat(store.getShardStates().getFirst().status()).isNotEqualTo(Status.REGRESSED);
+    }
+
     /** Uses one script, so that no poll sees the emptied server without its import. */
     private void replaceRowsWithImport(long importMicros) throws IOException {
         primary.runCommand(
