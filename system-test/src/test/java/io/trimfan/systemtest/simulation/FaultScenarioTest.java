@@ -607,6 +607,21 @@ class FaultScenarioTest {
     }
 
     @Test
+    void shortPauseOfTheCurrentLeafDoesNotFailOverToAStaleOne() {
+        String staleVersion = rollBackWithoutLeaves(cluster, List.of("p1-1"));
+        cluster.runTraffic(1000);
+        cluster.getLeafProcess("p1-0").pauseMillis(300);
+
+        CompletableFuture<ScoreResult> result = scoreModel("click", Duration.ofSeconds(1));
+        cluster.events.advanceMillis(1000);
+
+        assertThat(result.resultNow().results())
+                .extracting(PartitionResult::version)
+                .hasSize(2)
+                .doesNotContain(staleVersion);
+    }
+
+    @Test
     void rootLeavesASubsetOfStaleLeaves() {
         try (SimulatedCluster large = new SimulatedCluster(1, 12)) {
             var _ = rollBackWithoutLeaves(
