@@ -10,4 +10,4 @@ since that was ejected.
 
 **Test.** `FaultScenarioTest.callFailsOverToAStaleLeafIfTheCurrentOnesArePaused`.
 
-**Cost.** A stale replica answers once the current one has been silent for half of the deadline. See [K514](k514-short-pause-selects-stale-leaf.md).
+**Cost.** If the only current replica is silent for about 40 ms, a stale one answers. Pauses of 60 to 300 ms gave 6 to 30 such responses at 100 requests per second.

@@ -145,12 +145,6 @@ final class PartitionCall implements Attempt.Listener {
                 >= latest.getConnection().getSlowStart().getShare() / 2;
         FailureDetector detector = latest.getConnection().getDetector();
         if (detector.isSuspected(nowNanos, timeoutNanos)) {
-            // A stale leaf's answer would win, so it is asked only if the current one is unlikely to answer in time.
-            if (target.isUpToDate(latest.getConnection())
-                    && !target.isUpToDate(other)
-                    && 2 * detector.getSilenceNanos(nowNanos) < timeoutNanos) {
-                return;
-            }
             // A backlog on the root's link delays the other replica too.
             if (!isDelayShared || 2 * other.getBacklogNanos(nowNanos) <= detector.getSilenceNanos(nowNanos)) {
                 startAttempt(other, AttemptKind.FAILOVER);

@@ -110,10 +110,8 @@ record PartitionTarget(
                 && (hasAssignedModel(connection) || !connection.hasWithdrawnVersion());
     }
 
-    boolean isUpToDate(LeafConnection connection) {
-        return connection.getAnnouncement() != null
-                && hasAssignedModel(connection)
-                && !connection.hasWithdrawnVersion();
+    private boolean isUpToDate(LeafConnection connection) {
+        return hasAssignedModel(connection) && !connection.hasWithdrawnVersion();
     }
 
     private boolean hasAssignedModel(LeafConnection connection) {

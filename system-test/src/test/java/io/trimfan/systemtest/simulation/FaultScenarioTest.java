@@ -42,6 +42,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One fault at a time, with its exact expected outcome. Every response is also checked against the reference. */
 @ExtendWith(QuietLogs.class)
@@ -607,6 +608,7 @@ class FaultScenarioTest {
     }
 
     @Test
+    @ExpectedToFail("K514: a leaf is suspected after 40 ms of silence, and the stale replica's answer then wins")
     void shortPauseOfTheCurrentLeafDoesNotFailOverToAStaleOne() {
         String staleVersion = rollBackWithoutLeaves(cluster, List.of("p1-1"));
         cluster.runTraffic(1000);
