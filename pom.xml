@@ -10,9 +10,11 @@
   <modules>
     <module>core</module>
     <module>reuse</module>
+    <module>resident</module>
     <module>model</module>
     <module>node</module>
     <module>transport</module>
+    <module>stream</module>
     <module>registry</module>
     <module>registry-server</module>
     <module>store</module>
@@ -22,6 +24,7 @@
     <module>client</module>
     <module>leaf</module>
     <module>root</module>
+    <module>publisher</module>
     <module>launcher</module>
     <module>bench</module>
     <module>cli</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-publisher</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
       <artifactId>trimfan-registry-server</artifactId>
       <version>${project.version}</version>
     </dependency>

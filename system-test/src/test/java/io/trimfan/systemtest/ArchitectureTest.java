@@ -26,6 +26,9 @@ class ArchitectureTest {
             api            | api
             client         | api
             reuse          | core
+            resident       | core
+            stream         | core node transport resident
+            publisher      | core node registry transport store resident stream
             model          | core
             node           | core
             store          | core node transport
@@ -35,8 +38,8 @@ class ArchitectureTest {
             registry       | core node
             registryserver | core node registry
             launcher       | core node registry store ingest
-            leaf           | core node registry transport model reuse
-            root           | core node registry transport store api reuse
+            leaf           | core node registry transport model reuse resident stream
+            root           | core node registry transport store api reuse resident stream
             bench          | core node registry store api client model launcher
             """)
     void moduleUsesOnlyItsAllowedDependencies(String module, String allowedModules) {

@@ -242,6 +242,9 @@ public sealed interface Message {
         EXPIRED
     }
 
+    /** A message between a publisher and a subscriber. The {@code stream} module defines {@code kind} and the payload. */
+    record StreamFrame(int kind, Payload payload) implements Message {}
+
     /** A heartbeat from the root, which the leaf sends back unchanged. */
     record Ping(long sentNanos) implements Message {}
 }

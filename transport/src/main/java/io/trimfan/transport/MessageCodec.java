@@ -54,6 +54,7 @@ public final class MessageCodec {
     private static final int CATALOG_REQUEST = 18;
     private static final int CATALOG_REPLY = 19;
     private static final int PROGRESS = 20;
+    private static final int STREAM_FRAME = 21;
 
     // The kinds of a score request's payload.
     private static final int PLAIN_PAYLOAD = 0;
@@ -84,6 +85,12 @@ public final class MessageCodec {
                     .writeIntLE(request.requiredBytes())
                     .writeIntLE(request.versionId());
             return Frame.of(SCORE_REQUEST, header, request.payload().retainView());
+        }
+        if (message instanceof Message.StreamFrame frame) {
+            return Frame.of(
+                    STREAM_FRAME,
+                    header.writeByte(frame.kind()),
+                    frame.payload().retainView());
         }
         ByteBuf body = Payload.allocateBuffer(INITIAL_BODY_CAPACITY);
         int type = writeMessage(message, header, body);
@@ -122,7 +129,8 @@ public final class MessageCodec {
                 SignatureCodec.writeSignature(body, definition.signature());
                 yield UNION_DEFINITION;
             }
-            case ScoreRequest _ -> throw new IllegalArgumentException("the message has its own body");
+            case ScoreRequest _, Message.StreamFrame _ ->
+                throw new IllegalArgumentException("the message has its own body");
             case Message.ObsoleteRequest request -> {
                 fields.writeLongLE(request.requestId());
                 yield CACHE_QUERY;
@@ -190,6 +198,7 @@ public final class MessageCodec {
                 case REJECTION -> new Rejection(fields.readLongLE(), RejectionReason.valueOf(readString(body)));
                 case CACHE_QUERY -> new Message.ObsoleteRequest(fields.readLongLE());
                 case MISSING_ROWS -> readMissingRows(fields, body);
+                case STREAM_FRAME -> new Message.StreamFrame(fields.readUnsignedByte(), frame.body());
                 case PING -> new Ping(fields.readLongLE());
                 default -> throw new ProtocolException("message type %d is unknown", frame.getType());
             };

@@ -1,0 +1,36 @@
+# Resident rows
+
+## Problem
+
+At 6331c605 each leaf learned candidate rows from requests, and each root mirrored every leaf's cache. That costs roots × leaves ×
+changes on the request path. With 10 million posts, 3,000 requests/s were 41.5% complete during rollouts, on machines whose roofline
+was 99.8% on time ([the tables](where-the-time-goes.md)).
+
+## Design
+
+```
+store --change feed--> publisher (and standby) --batches--> roots:  ID -> ordinal, revision, shape, expiry
+                                               \----------> leaves: ordinal -> ID, revision, trimmed values
+root --ordinals, digest, user + context + pair columns, a few inline rows--> leaf
+```
+
+**An ordinal names one revision of a row, not an entity.** A change takes a free ordinal, and the superseded one keeps its row until the
+publisher reuses it, as late as possible. So a leaf's table is a flat array with no version chains, a frame needs no snapshot number, and a root
+may read its index while a batch is applied. The first design had one ordinal per entity and a snapshot number in each frame. A leaf would
+then test every row for a later change, and search a chain for exactly the hottest rows.
+
+**A row's key is its ID and its revision.** Revisions are never reused, and responses already rely on that. Content keys would spare leaves the writes to groups that they
+do not read, but a root would need 16 bytes per row for every set of groups that a signature reads, and one digest for each. Instead such a write
+reaches a leaf as a *copy*, without values.
+
+**The digest is the only thing that correctness needs of the stream.** A leaf computes it over the keys that it finds, and refuses the frame if
+it differs from the root's. A lost, repeated or forked batch, or an ordinal that is reused too early, costs a failover or a restart with fetched rows.
+
+**A root applies a batch after a fixed delay,** by which the leaves have it. Asking them would take 1,000 messages per second on each leaf at full size, more than its frames.
+
+**A leaf's tables have disjoint features, and a version reads several.** A canary that adds 30 features loads a table of only those, instead of
+rebuilding 3.5 GB and touching as much new memory. The stable version, the canary and the rollback target share their common columns, in memory and on
+the stream.
+
+**The index holds only rows, never absences.** A row is resident for a request if its shape has every candidate feature that a leaf reads. Any other
+row, an unknown ID, a row past its expiry time and the root's own recent writes take the existing path through the cache, and travel inline.

@@ -1,0 +1,5 @@
+/** The publisher server. */
+@NullMarked
+package io.trimfan.publisher;
+
+import org.jspecify.annotations.NullMarked;

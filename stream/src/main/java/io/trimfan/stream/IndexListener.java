@@ -1,0 +1,20 @@
+package io.trimfan.stream;
+
+import io.trimfan.resident.IndexBlock;
+
+/** The receiver of a root's subscription. Only the subscriber's thread calls it. */
+public interface IndexListener {
+    /** Precedes the first ordinal that is at least the previous {@code ordinalCount}. Later ordinals are below this one. */
+    void onOrdinalCount(int ordinalCount);
+
+    /** Receives a part of the batch that the next {@link #onBatchEnd} ends. The first batch has every row. */
+    void onEntries(IndexBlock block);
+
+    /**
+     * The entries so far are exactly the current rows of one batch, which the publisher has also begun to send to the leaves.
+     *
+     * @param provenNanos for each of the store's shards, a time by the subscriber's clock. Each of the shard's rows was the
+     *     store's current one at that time or later, apart from expiry. It is never derived from a message's arrival.
+     */
+    void onBatchEnd(long[] provenNanos);
+}
