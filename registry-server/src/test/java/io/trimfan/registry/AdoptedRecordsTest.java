@@ -40,7 +40,8 @@ class AdoptedRecordsTest {
                 Topology.EMPTY,
                 Map.of("click", stored),
                 List.of(),
-                Map.of("click", Map.of("1", "stored")));
+                Map.of("click", Map.of("1", "stored")),
+                List.of());
 
         assertThat(new AdoptedRecords(Topology.EMPTY, stored, Map.of()).findUnknownEpoch(state))
                 .isEmpty();

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.registry.RegistryProxy.Action;
 import io.trimfan.registry.admin.RegisteredLeaf;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
@@ -91,6 +93,25 @@ class NodeRegistrationTest {
         admin.addPartitions(List.of("p0"));
 
         await().until(() -> admin.listRoots().size() == 1 && admin.listLeaves().equals(REGISTERED));
+    }
+
+    @Test
+    void nodesFollowThePublishersOfATreeThatLackedTheirDirectory() {
+        client.getSession().runOperation(znodes -> {
+            znodes.applyOperations(List.of(Op.delete(RegistryPaths.PUBLISHERS, -1)));
+            return true;
+        });
+        AtomicReference<ClusterState> state = new AtomicReference<>();
+        REGISTRY.connectClient().watchPartition("p0", state::set);
+        await().until(() -> state.get() != null);
+        RegistryClient publisher = REGISTRY.connectClient();
+        publisher.registerPublisher(new PublisherRecord("pub0", "127.0.0.1:9"));
+
+        admin.addPartitions(List.of("p1"));
+
+        await().until(() -> state.get().publishers().equals(List.of("127.0.0.1:9")));
+        publisher.close();
+        await().until(() -> state.get().publishers().isEmpty());
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafEndpoint;
+import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.registry.storage.EpochReports;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterWatcher implements Watcher, AutoCloseable {
     private record Endpoints(List<LeafEndpoint> leaves) {}
+
+    private record Publishers(List<String> addresses) {}
 
     private record DeploymentWithDigests(Deployment deployment, Map<String, String> digests) {}
 
@@ -184,13 +187,20 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
                 new SeenRecord(record.deployment().revision(), record)));
         Map<String, Deployment> deployments = Maps.transformValues(records, DeploymentWithDigests::deployment);
         Map<String, Map<String, String>> digests = Maps.transformValues(records, DeploymentWithDigests::digests);
+        List<String> publishers = getValue(
+                        RegistryPaths.PUBLISHERS,
+                        Publishers.class,
+                        () -> new Publishers(reader.listPublishers().stream()
+                                .map(PublisherRecord::address)
+                                .toList()))
+                .addresses();
         if (partition != null) {
-            return new ClusterState(clusterId, Catalog.EMPTY, topology, deployments, List.of(), digests);
+            return new ClusterState(clusterId, Catalog.EMPTY, topology, deployments, List.of(), digests, publishers);
         }
         Catalog catalog = getValue(RegistryPaths.CATALOG, Catalog.class, reader::getCatalog);
         Endpoints endpoints =
                 getValue(RegistryPaths.ENDPOINTS, Endpoints.class, () -> new Endpoints(reader.listEndpoints()));
-        return new ClusterState(clusterId, catalog, topology, deployments, endpoints.leaves(), digests);
+        return new ClusterState(clusterId, catalog, topology, deployments, endpoints.leaves(), digests, publishers);
     }
 
     /**

@@ -5,6 +5,7 @@ import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.Names;
+import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.node.Credentials;
@@ -46,7 +47,7 @@ public final class RegistryClient implements AutoCloseable {
         watchers.add(new ClusterWatcher(session, null, listener));
     }
 
-    /** Like {@link #watchCluster}, with only the topology and the deployment that {@code partition} serves. */
+    /** Like {@link #watchCluster}, with only the topology, the publishers and the deployment that {@code partition} serves. */
     public void watchPartition(String partition, Consumer<ClusterState> listener) {
         watchers.add(new ClusterWatcher(session, Names.checkName("partition", partition), listener));
     }
@@ -92,6 +93,11 @@ public final class RegistryClient implements AutoCloseable {
     /** Registers this process as a root. Never blocks. */
     public void registerRoot(RootRecord root) {
         registration.updateRecord(RegistryPaths.toRootPath(root.rootId()), root, null);
+    }
+
+    /** Registers this process as a publisher. Never blocks. */
+    public void registerPublisher(PublisherRecord publisher) {
+        registration.updateRecord(RegistryPaths.toPublisherPath(publisher.publisherId()), publisher, null);
     }
 
     /** Blocks until the IDs of the roots with a registry session are read. */

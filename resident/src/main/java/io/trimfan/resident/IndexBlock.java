@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shapes null where the ordinal no longer holds an entity's current row. The entry's other fields are then meaningless.
  *     Otherwise the row is its entity's current one, in place of any at another ordinal.
+ * @param sizes the size of the stored row, which may be rounded
  * @param expiryNanos by the subscriber's clock, no group of the row expires earlier. {@link #NEVER} if none has a TTL.
  */
 @SuppressWarnings("ArrayRecordComponent") // A load passes millions of rows; instances are never compared.
@@ -16,6 +17,7 @@ public record IndexBlock(
         long[] ids,
         long[] revisions,
         @Nullable RowShape[] shapes,
+        int[] sizes,
         long[] expiryNanos) {
     public static final long NEVER = Long.MAX_VALUE;
 }

@@ -100,6 +100,7 @@ class RegistrySecurityTest {
         "/trimfan/endpoints, CD, CWAD",
         "/trimfan/leaves, CD, CWAD",
         "/trimfan/roots, CD, CWAD",
+        "/trimfan/publishers, CD, CWAD",
         "/trimfan/leaves/registered, '', CWAD"
     })
     void tokenMayOnlyWriteWhatItsRoleAllows(String path, String nodeWrites, String adminWrites) throws Exception {

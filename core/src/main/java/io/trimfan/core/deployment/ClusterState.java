@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param deployments by model, without history
  * @param digests by model and version, for the versions that the deployments use
+ * @param publishers the addresses of the publishers that have a registry session
  */
 public record ClusterState(
         String clusterId,
@@ -16,11 +17,13 @@ public record ClusterState(
         Topology topology,
         Map<String, Deployment> deployments,
         List<LeafEndpoint> leaves,
-        Map<String, Map<String, String>> digests) {
+        Map<String, Map<String, String>> digests,
+        List<String> publishers) {
     public ClusterState {
         deployments = Map.copyOf(deployments);
         leaves = List.copyOf(leaves);
         digests = Map.copyOf(digests);
+        publishers = List.copyOf(publishers);
     }
 
     public ClusterState(
@@ -29,7 +32,7 @@ public record ClusterState(
             Topology topology,
             Map<String, Deployment> deployments,
             List<LeafEndpoint> leaves) {
-        this(clusterId, catalog, topology, deployments, leaves, Map.of());
+        this(clusterId, catalog, topology, deployments, leaves, Map.of(), List.of());
     }
 
     /** Returns the digests of {@code model} by version. */

@@ -23,7 +23,7 @@ public record AccessPolicy(Credentials credentials) {
     public static final String SCHEME = "digest";
 
     private static final List<String> REGISTRATION_DIRECTORIES =
-            List.of(RegistryPaths.ENDPOINTS, RegistryPaths.LEAVES, RegistryPaths.ROOTS);
+            List.of(RegistryPaths.ENDPOINTS, RegistryPaths.LEAVES, RegistryPaths.ROOTS, RegistryPaths.PUBLISHERS);
 
     /** Bounds the list of a directory's children. Two names and an address fit several times. */
     private static final int MAX_REGISTRATION_PATH_LENGTH = 2048;

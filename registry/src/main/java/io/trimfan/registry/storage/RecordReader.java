@@ -12,6 +12,7 @@ import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
+import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.deployment.Topology;
 import java.util.HashMap;
@@ -168,6 +169,10 @@ public sealed class RecordReader permits Transaction {
 
     public List<RootRecord> listRoots() {
         return Registrations.listRoots(znodes);
+    }
+
+    public List<PublisherRecord> listPublishers() {
+        return Registrations.listPublishers(znodes);
     }
 
     private Signature readSignature(ModelManifest.Blobs blobs) {

@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.net.HostAndPort;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
 import java.net.URI;
 import java.util.Collection;
@@ -54,14 +55,35 @@ public final class Registrations {
     }
 
     static List<RootRecord> listRoots(Znodes znodes) {
-        Map<String, byte[]> dataByPath = znodes.findReadableData(listChildPaths(znodes, RegistryPaths.ROOTS));
+        return listRecords(
+                znodes,
+                RegistryPaths.ROOTS,
+                RootRecord.class,
+                root -> RegistryPaths.toRootPath(root.rootId()),
+                RootRecord::address);
+    }
+
+    static List<PublisherRecord> listPublishers(Znodes znodes) {
+        // Listing a directory that does not exist yet would set no watch.
+        return znodes.findStat(RegistryPaths.PUBLISHERS) == null
+                ? List.of()
+                : listRecords(
+                        znodes,
+                        RegistryPaths.PUBLISHERS,
+                        PublisherRecord.class,
+                        publisher -> RegistryPaths.toPublisherPath(publisher.publisherId()),
+                        PublisherRecord::address);
+    }
+
+    private static <T> List<T> listRecords(
+            Znodes znodes, String directory, Class<T> type, Function<T, String> toPath, Function<T, String> toAddress) {
+        Map<String, byte[]> dataByPath = znodes.findReadableData(listChildPaths(znodes, directory));
         return parseValid(
                 dataByPath.entrySet(),
                 entry -> {
-                    RootRecord root = RecordCodec.decodeRecord(
-                            entry.getValue(), RootRecord.class, entry.getKey(), MAX_RECORD_SIZE);
-                    checkRegistration(entry.getKey(), RegistryPaths.toRootPath(root.rootId()), root.address());
-                    return root;
+                    T record = RecordCodec.decodeRecord(entry.getValue(), type, entry.getKey(), MAX_RECORD_SIZE);
+                    checkRegistration(entry.getKey(), toPath.apply(record), toAddress.apply(record));
+                    return record;
                 },
                 Map.Entry::getKey);
     }

@@ -31,6 +31,9 @@ public final class RegistryPaths {
     /** Ephemeral. */
     public static final String ROOTS = BASE + "/roots";
 
+    /** Ephemeral, and watched by every root and leaf. */
+    public static final String PUBLISHERS = BASE + "/publishers";
+
     private RegistryPaths() {}
 
     public static String toDeploymentPath(String model) {
@@ -60,6 +63,10 @@ public final class RegistryPaths {
 
     public static String toRootPath(String rootId) {
         return ROOTS + "/" + checkName("root ID", rootId);
+    }
+
+    public static String toPublisherPath(String publisherId) {
+        return PUBLISHERS + "/" + checkName("publisher ID", publisherId);
     }
 
     public static String toEndpointPath(LeafEndpoint leaf) {

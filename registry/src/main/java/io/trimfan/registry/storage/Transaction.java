@@ -50,9 +50,14 @@ public final class Transaction extends RecordReader {
         startVersion = readVersion();
     }
 
-    /** Creates the tree of a new cluster, unless one exists. */
+    /** Creates the tree of a new cluster, or the directory that the tree of an earlier release lacks. */
     public static void initializeCluster(Znodes znodes) {
+        if (znodes.findStat(RegistryPaths.PUBLISHERS) != null) {
+            return;
+        }
         if (znodes.findStat(RegistryPaths.BASE) != null) {
+            var _ = znodes.tryOperations(
+                    List.of(znodes.prepareCreate(RegistryPaths.PUBLISHERS, new byte[0], CreateMode.PERSISTENT)));
             return;
         }
         List<String> directories = new ArrayList<>(List.of(
@@ -62,7 +67,8 @@ public final class Transaction extends RecordReader {
                 RegistryPaths.BLOBS,
                 RegistryPaths.ENDPOINTS,
                 RegistryPaths.LEAVES,
-                RegistryPaths.ROOTS));
+                RegistryPaths.ROOTS,
+                RegistryPaths.PUBLISHERS));
         if (znodes.findStat("/") == null) {
             directories.addFirst("/"); // The connect string's chroot.
         }

@@ -78,7 +78,8 @@ final class SimulatedRegistry {
                 deployment -> Maps.toMap(
                         deployment.listVersionsInUse(),
                         version -> getDigest(new ModelVersion(deployment.model(), version))));
-        return new ClusterState(CLUSTER_ID, catalog, topology, deployments, List.copyOf(leaves.values()), digests);
+        return new ClusterState(
+                CLUSTER_ID, catalog, topology, deployments, List.copyOf(leaves.values()), digests, List.of());
     }
 
     String getDigest(ModelVersion name) {
