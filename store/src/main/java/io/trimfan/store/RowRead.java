@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param ageNanos the answer may lack the writes of other processes from this long before the start of the fetch
  * @param superseded whether the answer may lack a change that the change feed has already reported
  * @param ttlMillis no group expires sooner than this after the time of {@code ageNanos}. It may be negative. With {@link
- *     StoredEntity#NEVER}, only the change feed reports an expiry.
+ *     StoredEntity#NEVER}, only the change feed reports an expiry. Without a row, it is the time for which the store remembers the
+ *     entity's deletion, or {@link StoredEntity#NEVER} if it remembers none.
  * @param failure why the stored row cannot be decoded
  */
 public record RowRead(
@@ -21,6 +22,11 @@ public record RowRead(
         boolean superseded,
         long ttlMillis,
         @Nullable TrimfanException failure) {
+    /** Whether the entity has no live group, and the store remembers its deletion. */
+    public boolean isDeleted() {
+        return row == null && ttlMillis != StoredEntity.NEVER;
+    }
+
     public static RowRead ofCurrent(@Nullable Row row) {
         return new RowRead(row, 0, false, StoredEntity.NEVER, null);
     }

@@ -15,6 +15,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.LiveRow;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.change.TtlSource;
 import io.trimfan.core.feature.Feature;
@@ -61,6 +62,22 @@ class ChangeRuleTest {
         entity = written;
         commitMillis += 1000;
         assertThat(applyEvent(new EntityDeletion(1, NO_EVENT_TIME))).isEqualTo(ChangeOutcome.APPLIED_TO_ABSENT);
+    }
+
+    @Test
+    void readReportsADeletionForTheRetentionAfterItsCommit() {
+        applyUpdate(200, 99, "a_likes");
+        assertThat(createRule().readRow(entity, commitMillis)).isEqualTo(new LiveRow(null, StoredEntity.NEVER));
+
+        applyEvent(new EntityDeletion(1, START_MILLIS));
+        long endMillis = commitMillis + ChangeRule.RETENTION.toMillis();
+        assertThat(createRule().readRow(entity, endMillis - 1)).isEqualTo(new LiveRow(null, 1));
+        assertThat(createRule().readRow(entity, endMillis)).isEqualTo(new LiveRow(null, StoredEntity.NEVER));
+
+        applyWrite(B, 1, 10, 1);
+        assertThat(createRule().readRow(entity, commitMillis).row()).isNotNull();
+        assertThat(createRule().readRow(entity, endMillis - 1)).isEqualTo(new LiveRow(null, 1));
+        assertThat(createRule().readRow(entity, endMillis)).isEqualTo(new LiveRow(null, StoredEntity.NEVER));
     }
 
     @Test

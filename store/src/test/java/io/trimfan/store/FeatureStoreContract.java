@@ -301,6 +301,40 @@ public abstract class FeatureStoreContract {
     }
 
     @Test
+    void readsAndTheFeedReportADeletionWhetherOrNotTheEntityHadARow() {
+        long nowMillis = System.currentTimeMillis();
+        awaitResult(store.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags", 1))));
+        applyEvents(createEvent(3, nowMillis, Map.of(), createGroup("tags", 1)));
+        RecordingListener listener = new RecordingListener(store.getShardCount());
+        store.subscribe(listener);
+        LongStream.of(1, 2).forEach(listener::awaitProof);
+
+        applyEvents(
+                new EntityDeletion(1, EntityEvent.NO_EVENT_TIME),
+                new EntityDeletion(2, nowMillis),
+                new EntityDeletion(3, nowMillis - 1));
+
+        assertThat(findDeletedIds(1, 2, 3, 4)).containsExactly(1L, 2L);
+        await().atMost(Duration.ofSeconds(60))
+                .untilAsserted(
+                        () -> assertThat(listener.getChangedIds(CANDIDATE)).contains(1L, 2L));
+        assertThat(scanEntities(store)).containsOnlyKeys(1L, 2L, 3L);
+
+        awaitResult(store.writeRows(CANDIDATE, createWrites(1, 1, createGroup("other", 1))));
+        assertThat(findDeletedIds(1, 2)).containsExactly(2L);
+    }
+
+    private List<Long> findDeletedIds(long... ids) {
+        return EntityKey.listKeys(CANDIDATE, ids).stream()
+                .filter(key -> awaitResult(
+                                store.fetchRecentRows(List.of(key)).getFirst().result())
+                        .getFirst()
+                        .isDeleted())
+                .map(EntityKey::id)
+                .toList();
+    }
+
+    @Test
     void expiredGroupsAreRemovedAndLeaveNothingStored() {
         long noTime = EntityEvent.NO_EVENT_TIME;
         PackedGroup expiring = createGroup("expiring", 1);

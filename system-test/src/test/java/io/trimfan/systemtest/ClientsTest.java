@@ -118,7 +118,9 @@ class ClientsTest {
 
     @Test
     void debugInputsReproduceScoresOffline(@TempDir Path directory) {
-        JsonNode response = cluster.scoreJson(REQUEST);
+        cluster.sendPost("r0", "/v1/entities/delete", Role.WRITE, "{\"scope\":\"candidate\",\"ids\":[600]}");
+        JsonNode response = cluster.scoreJson(REQUEST.replace("18]", "18,600]").replace("0.1]", "0.1,0.2]"));
+        assertThat(response.at("/debug_inputs/3/_entity_deleted").asBoolean()).isTrue();
         Path rows = cluster.writeFile("rows.jsonl", Joiner.on('\n').join(response.get("debug_inputs")));
 
         assertThat(response.get("results")).hasSize(3).allSatisfy(result -> {
@@ -178,7 +180,7 @@ class ClientsTest {
         }
         cluster.sendPost("r0", "/v1/entities/delete", Role.WRITE, "{\"scope\":\"candidate\",\"ids\":[500]}");
         assertThat(cluster.scoreJson(request).at("/results/0/unscored/0/reason").asText())
-                .isEqualTo("ENTITY_NOT_FOUND");
+                .isEqualTo("ENTITY_DELETED");
     }
 
     @ParameterizedTest

@@ -10,6 +10,7 @@ import io.trimfan.api.v1.RankedCandidate;
 import io.trimfan.api.v1.Ranking;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
+import io.trimfan.api.v1.UnscoredCandidate;
 import io.trimfan.client.ScoringClient;
 import io.trimfan.launcher.ClusterSpec.Security;
 import io.trimfan.node.Role;
@@ -55,6 +56,23 @@ class RankingTest {
         assertThat(response.get("blended_partitions")).hasToString("[\"p0\",\"p2\"]");
         assertThat(response.get("missing_models")).isEmpty();
         assertThat(response.findValues("scores")).hasSize(3);
+    }
+
+    @Test
+    void deletedCandidateIsNotRankedEvenByAModelThatReadsNoStoredFeature() {
+        cluster.sendPost("r0", "/v1/entities/delete", Role.WRITE, "{\"scope\":\"candidate\",\"ids\":[98]}");
+        Ranking.Builder ranking = Ranking.newBuilder().putWeights("share", 1);
+
+        ScoreResponse response = rankGrpc(ranking, List.of(17L, 98L, 99L, 18L));
+
+        assertThat(response.getUnrankedIndexesList()).containsExactly(1);
+        assertThat(response.getResultsList())
+                .hasSize(3)
+                .allSatisfy(result -> assertThat(result.getUnscored(0))
+                        .isEqualTo(UnscoredCandidate.newBuilder()
+                                .setIndex(1)
+                                .setReason("ENTITY_DELETED")
+                                .build()));
     }
 
     @Test
@@ -158,9 +176,13 @@ class RankingTest {
     }
 
     private static ScoreResponse rankGrpc(Ranking.Builder ranking) {
+        return rankGrpc(ranking, List.of(17L, 99L, 18L, 18L));
+    }
+
+    private static ScoreResponse rankGrpc(Ranking.Builder ranking, List<Long> candidateIds) {
         ScoreRequest request = ScoreRequest.newBuilder()
                 .setUserId(42)
-                .addAllCandidateIds(List.of(17L, 99L, 18L, 18L))
+                .addAllCandidateIds(candidateIds)
                 .setDeadlineMs(10_000)
                 .putFeatures(
                         "hour_of_day", FeatureColumn.newBuilder().addInts(0).build())

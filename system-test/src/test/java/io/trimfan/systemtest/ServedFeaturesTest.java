@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Two roots log every request to one directory, with row reuse, a canary, and writes between the requests. */
 class ServedFeaturesTest {
     private static final long FIRST_ID = Long.MAX_VALUE - 100;
-    /** Enough for row reuse. The last candidate is not in the store. */
+    /** Enough for row reuse. The last candidate is not in the store, and is deleted before the last request to r0. */
     private static final int CANDIDATE_COUNT = 40;
 
     private static final int REQUEST_COUNT = 20;
@@ -88,6 +88,13 @@ class ServedFeaturesTest {
         cluster.runCommand("rollout", "start", "click", "--version=2", "--percent=50", "--force");
         for (int count = 0; count < REQUEST_COUNT; count++) {
             writeCandidate(IDS.get(count));
+            if (count == REQUEST_COUNT - 2) {
+                cluster.sendPost(
+                        "r0",
+                        "/v1/entities/delete",
+                        Role.WRITE,
+                        "{\"scope\":\"candidate\",\"ids\":[%d]}".formatted(IDS.getLast()));
+            }
             JsonNode response = TestCluster.parseJson(
                     cluster.sendPost("r" + count % 2, "/v1/score", Role.SCORE, """
                     {"user_id":42,"candidate_ids":%s,"deadline_ms":10000,"client_request_id":"feed-%d",
@@ -140,7 +147,7 @@ class ServedFeaturesTest {
                                 .parseJson()
                                 .get("scores")));
 
-        assertThat(lines).hasSize(REQUEST_COUNT * CANDIDATE_COUNT + 1);
+        assertThat(lines).hasSize(REQUEST_COUNT * CANDIDATE_COUNT + 1).anyMatch(line -> line.has("_entity_deleted"));
         assertThat(lines.stream().flatMap(line -> line.get("_scores").findValuesAsText("version").stream()))
                 .contains("1", "2");
         for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
@@ -207,6 +214,9 @@ class ServedFeaturesTest {
                                 result.get("version"), result.get("scores").get(index)))
                         .toList());
         assertThat(line.at("/_scores/0/score").isNull()).isEqualTo(index == CANDIDATE_COUNT - 1);
+        assertThat(line.path("_entity_deleted").asBoolean())
+                .isEqualTo(index == CANDIDATE_COUNT - 1
+                        && response.at("/results/0/unscored/0/reason").asText().equals("ENTITY_DELETED"));
     }
 
     private static void writeCandidate(long id) {

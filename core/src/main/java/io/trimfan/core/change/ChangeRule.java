@@ -133,22 +133,27 @@ public final class ChangeRule {
     /** Omits the groups that have expired by {@code timeMillis}, which a store may take long to remove. */
     public LiveRow readRow(StoredEntity entity, long timeMillis) {
         StoredEntity live = entity;
-        long expiryMillis = getRowExpiryMillis(live);
-        if (expiryMillis <= timeMillis) {
+        long expiryMillis = getVisibleExpiryMillis(live);
+        if (live.hasRow() && expiryMillis <= timeMillis) {
             live = applyEvent(entity, ANY_EXPIRY, timeMillis).entity();
-            expiryMillis = getRowExpiryMillis(live);
+            expiryMillis = getVisibleExpiryMillis(live);
+        }
+        if (!live.hasRow() && expiryMillis <= timeMillis) {
+            expiryMillis = StoredEntity.NEVER;
         }
         return new LiveRow(
                 live.hasRow() ? live.row() : null,
                 expiryMillis == StoredEntity.NEVER ? expiryMillis : expiryMillis - timeMillis);
     }
 
-    /** Malformed metadata fails only the entity's writes. */
-    private static long getRowExpiryMillis(StoredEntity entity) {
-        Long expiryMillis = entity.hasRow() && entity.metadata().length > 0
-                ? tryDecode(() -> EntityMetadata.decode(entity.metadata()).getGroupExpiryMillis())
-                : null;
-        return expiryMillis == null ? StoredEntity.NEVER : expiryMillis;
+    /** Returns the end of {@link LiveRow#ttlMillis}. Malformed metadata fails only the entity's writes. */
+    private static long getVisibleExpiryMillis(StoredEntity entity) {
+        EntityMetadata metadata =
+                entity.metadata().length > 0 ? tryDecode(() -> EntityMetadata.decode(entity.metadata())) : null;
+        if (metadata == null) {
+            return StoredEntity.NEVER;
+        }
+        return entity.hasRow() ? metadata.getGroupExpiryMillis() : metadata.getDeletionExpiryMillis();
     }
 
     private Result applyEvent(StoredEntity previous, EntityChange change, long commitMillis) {

@@ -28,6 +28,9 @@ final class EntityMetadata {
     /** Starts the name of a record that is not a group's. A group's name has no control characters. */
     static final String RESERVED_PREFIX = "\0";
 
+    /** Its write time keeps a tombstone for {@link ChangeRule#RETENTION} after the commit, however old the event is. */
+    static final String DELETION_COMMIT_RECORD = RESERVED_PREFIX + "d";
+
     /** The times of one group. They outlast a group that has expired. */
     static final class GroupTimes {
         long writeMillis = NO_TIME;
@@ -73,6 +76,14 @@ final class EntityMetadata {
     /** Like {@link #getExpiryMillis} with a row, but ignores what no read sees. */
     long getGroupExpiryMillis() {
         return listGroupNames().mapToLong(name -> getTimes(name).expiryMillis).reduce(StoredEntity.NEVER, Math::min);
+    }
+
+    /** Returns when reads stop reporting the entity's last deletion, or {@link StoredEntity#NEVER} if it has had none. */
+    long getDeletionExpiryMillis() {
+        return deletionMillis == NO_TIME
+                ? StoredEntity.NEVER
+                : Math.max(deletionMillis, getTimes(DELETION_COMMIT_RECORD).writeMillis)
+                        + ChangeRule.RETENTION.toMillis();
     }
 
     long getLatestEventMillis() {

@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * and their redelivery do not matter. See journal/stream-safe-writes.md.
  */
 final class EntityState {
-    /** Its write time keeps a tombstone for {@link ChangeRule#RETENTION} after the commit, however old the event is. */
-    private static final String DELETION_COMMIT_RECORD = EntityMetadata.RESERVED_PREFIX + "d";
-
     private final Map<String, PackedGroup> groupsByName = new LinkedHashMap<>();
     private final EntityMetadata metadata;
     private final HeldUpdates heldUpdates;
@@ -231,7 +228,7 @@ final class EntityState {
                 .removeIf(times ->
                         keepsTies ? times.writeMillis < eventMillis : !isBefore(eventMillis, times.writeMillis));
         if (!isVersion1 && metadata.deletionMillis < commitMillis) {
-            metadata.getTimes(DELETION_COMMIT_RECORD).writeMillis = commitMillis;
+            metadata.getTimes(EntityMetadata.DELETION_COMMIT_RECORD).writeMillis = commitMillis;
         }
         return !groupNames.isEmpty() && groupsByName.size() == groupNames.size()
                 ? ChangeOutcome.STALE_EVENT

@@ -87,6 +87,12 @@ public record StoredEntity(byte[] row, byte[] metadata) {
         return new StoredEntity(row, decoded.encode());
     }
 
+    /** Whether a change feed must report the change from {@code previous}. Without a row, reads see a deletion in the metadata. */
+    public boolean mayReadDifferently(StoredEntity previous) {
+        return !Arrays.equals(row, previous.row)
+                || (!hasRow() && !isAbsent() && !Arrays.equals(metadata, previous.metadata));
+    }
+
     public long getByteCount() {
         return (long) row.length + metadata.length;
     }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every input of one request. It is immutable, so all partitions, resends and hedges see the same row revisions. A
- * feature's value is the inline one, else the stored one, else that of its group's cold-start row, else absent.
+ * feature's value is the inline one, else the stored one, else that of its group's cold-start row, else absent. A deleted
+ * candidate gets no cold-start row.
  */
 public record FeatureSnapshot(
         FetchedRows user, FetchedRows candidates, InlineFeatures inline, ColdStartRows coldStart) {
@@ -101,7 +102,8 @@ public record FeatureSnapshot(
                         || (!stored.hasGroup(groupName)
                                 && !stored.getStaleGroups().contains(groupName)))
                 && !fetched.failedIndexes().get(index);
-        return knownToLack && coldStart.getRow(scope).hasGroup(groupName);
+        boolean isDeleted = scope == Scope.CANDIDATE && fetched.deletedIndexes().get(index);
+        return knownToLack && !isDeleted && coldStart.getRow(scope).hasGroup(groupName);
     }
 
     private BitSet findColdStartEntities(Scope scope, Collection<Signature> signatures) {

@@ -17,14 +17,19 @@ import org.jspecify.annotations.Nullable;
  * @param rows a row for each ID; null if the fetch failed or the store has no such entity
  * @param failedIndexes the indexes for which the store gave no answer. A row at such an index is an earlier copy, and
  *     the groups that it lacks may have been written since.
+ * @param deletedIndexes the indexes for which the store answered with a deletion that it remembers. None has a row.
  */
 @SuppressWarnings("ArrayRecordComponent") // Lists would box every ID; instances are never compared.
-public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes) {
+public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes, BitSet deletedIndexes) {
     private static final int SAMPLE_ROW_COUNT = 32;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     public FetchedRows {
         checkArgument(ids.length == rows.length, "%s ids require as many rows, got %s", ids.length, rows.length);
+    }
+
+    public FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes) {
+        this(ids, rows, failedIndexes, new BitSet(0));
     }
 
     /** Returns the outcome of a fetch in which the store answered for every ID. */
@@ -78,6 +83,7 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
     public FetchedRows unifyDuplicates() {
         @Nullable Row[] unifiedRows = rows.clone();
         BitSet unifiedFailures = (BitSet) failedIndexes.clone();
+        BitSet unifiedDeletions = (BitSet) deletedIndexes.clone();
         // An open-addressing table of each ID's first index plus one, because a HashMap would box every ID.
         int[] table = new int[4 * Integer.highestOneBit(ids.length)];
         int mask = table.length - 1;
@@ -91,9 +97,10 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
             } else {
                 unifiedRows[index] = rows[table[slot] - 1];
                 unifiedFailures.set(index, failedIndexes.get(table[slot] - 1));
+                unifiedDeletions.set(index, deletedIndexes.get(table[slot] - 1));
             }
         }
-        return new FetchedRows(ids, unifiedRows, unifiedFailures);
+        return new FetchedRows(ids, unifiedRows, unifiedFailures, unifiedDeletions);
     }
 
     /**
@@ -112,7 +119,7 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
                 }
             }
         }
-        return new FetchedRows(ids, merged, failedIndexes);
+        return new FetchedRows(ids, merged, failedIndexes, deletedIndexes);
     }
 
     /** Returns the retained indexes of each layout that is not stale. */
@@ -135,7 +142,7 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
                 failures.set(index);
             }
         }
-        return new FetchedRows(ids, keptRows, failures);
+        return new FetchedRows(ids, keptRows, failures, deletedIndexes);
     }
 
     /** Returns a copy whose rows share no memory with these. */
@@ -149,7 +156,7 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
                 copies[index] = row.viewSameShape(row.getRevision(), row.getValueRevision(), bytes, 0, bytes.length);
             }
         }
-        return new FetchedRows(ids, copies, failedIndexes);
+        return new FetchedRows(ids, copies, failedIndexes, deletedIndexes);
     }
 
     long estimateByteSize() {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What has been derived from one snapshot so far, shared by all of its signatures. Not thread-safe. */
 final class SnapshotIndex {
@@ -33,9 +34,10 @@ final class SnapshotIndex {
         return snapshot;
     }
 
-    /** Returns, in ascending order, the candidates for which a feature of {@code runs} is absent. */
+    /** Returns, in ascending order, the deleted candidates and those for which a feature of {@code runs} is absent. */
     List<Unscored> findUnscored(List<FeatureRun> runs) {
         Absences absences = new Absences();
+        absences.addCandidates(snapshot.candidates().deletedIndexes(), _ -> UnscoredReason.ENTITY_DELETED, null);
         for (FeatureRun run : runs) {
             Feature first = run.getFeatures().getFirst();
             if (run.getInlineColumn() != null) {
@@ -98,11 +100,12 @@ final class SnapshotIndex {
             addCandidates(candidates, _ -> reason, feature);
         }
 
-        void addCandidates(BitSet candidates, IntFunction<UnscoredReason> reasonByIndex, Feature feature) {
+        void addCandidates(BitSet candidates, IntFunction<UnscoredReason> reasonByIndex, @Nullable Feature feature) {
             for (int index = candidates.nextSetBit(0); index >= 0; index = candidates.nextSetBit(index + 1)) {
                 if (!listedCandidates.get(index)) {
                     listedCandidates.set(index);
-                    unscored.add(new Unscored(index, reasonByIndex.apply(index), feature.name()));
+                    unscored.add(
+                            new Unscored(index, reasonByIndex.apply(index), feature == null ? null : feature.name()));
                 }
             }
         }

@@ -4,6 +4,8 @@ package io.trimfan.core.snapshot;
 public enum UnscoredReason {
     /** The store answered that it has no such user or candidate. */
     ENTITY_NOT_FOUND,
+    /** The store remembers the candidate's deletion. No partition scores it, whatever its model reads. */
+    ENTITY_DELETED,
     /** The entity exists, but no pipeline has written the feature's group for it. */
     GROUP_NOT_WRITTEN,
     /** The store failed, or did not answer in time. */

@@ -109,6 +109,27 @@ class ProjectorTest {
     }
 
     @Test
+    void deletedCandidateIsUnscoredByEverySignatureButADeletedUserGetsTheColdStartRow() {
+        Catalog catalog = Catalog.of(List.of(AGE, LIKES));
+        ColdStartRows coldStart = ColdStartRows.of(catalog.withColdStartRows(catalog.getGroups().stream()
+                .map(group -> new ColdStartRow(group, values.generateValues(group.features())))
+                .toList()));
+        BitSet firstIndex = BitSet.valueOf(new long[] {1});
+        FeatureSnapshot snapshot = new FeatureSnapshot(
+                new FetchedRows(new long[1], new Row[1], new BitSet(), firstIndex),
+                new FetchedRows(new long[] {1, 2}, new Row[2], new BitSet(), firstIndex),
+                InlineFeatures.NONE,
+                coldStart);
+
+        Unscored deleted = new Unscored(0, UnscoredReason.ENTITY_DELETED, null);
+        assertThat(projectFeatures(snapshot, AGE, LIKES).getUnscored()).containsExactly(deleted);
+        assertThat(projectFeatures(snapshot, AGE).getUnscored()).containsExactly(deleted);
+        assertThat(snapshot.findColdStartCandidates(List.of(catalog.getUnionSignature())).stream())
+                .containsExactly(1);
+        assertThat(snapshot.toValues(0)).containsOnlyKeys("age");
+    }
+
+    @Test
     void rowsOfOtherCatalogsAreReadOnlyWhereDefinitionsAreEqual() {
         Row redefined =
                 createRow(Feature.of("ctr", Scope.CANDIDATE, ValueType.INT32).asNullable());

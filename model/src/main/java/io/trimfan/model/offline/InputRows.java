@@ -32,10 +32,11 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 /**
  * Reads model inputs from JSON Lines, which may be gzipped: one object per candidate, with features of any scope and an optional {@code id}.
  * An omitted nullable feature is null, unless the row lists it under {@code _absent}, as a root's debug output does,
- * or is a line of the feature log.
+ * or is a line of the feature log. A row with {@code "_entity_deleted":true} has no values, since no model scores that candidate.
  */
 public final class InputRows {
     private static final String ABSENT_KEY = "_absent";
+    private static final String DELETED_KEY = "_entity_deleted";
     private static final String REQUEST_ID_KEY = "_request_id";
     // Python writes a missing value as a bare NaN, which is null in a nullable scalar.
     private static final ObjectReader READER = Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
@@ -100,6 +101,7 @@ public final class InputRows {
         Set<String> absentNames = Set.of();
         String unknownKey = null;
         boolean isLogged = false;
+        boolean isDeleted = false;
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
             parser.nextToken();
             Feature feature = catalog.findFeature(key);
@@ -107,11 +109,16 @@ public final class InputRows {
                 values.put(key, ValueJson.readValue(parser, feature));
             } else if (key.equals(ABSENT_KEY)) {
                 absentNames = readNames(parser);
+            } else if (key.equals(DELETED_KEY)) {
+                isDeleted = parser.getBooleanValue();
             } else {
                 isLogged |= key.equals(REQUEST_ID_KEY);
                 unknownKey = key.equals("id") ? unknownKey : key;
                 parser.skipChildren();
             }
+        }
+        if (isDeleted) {
+            return Map.of();
         }
         if (isLogged) {
             return values; // The feature log writes every null, so an omitted feature did not exist yet.

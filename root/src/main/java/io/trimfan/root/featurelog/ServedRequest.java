@@ -42,7 +42,8 @@ record ServedRequest(
             "_index",
             "_rank",
             "_scores",
-            InputWriter.ABSENT_KEY);
+            InputWriter.ABSENT_KEY,
+            InputWriter.DELETED_KEY);
 
     /** The objects around a candidate's or a column's values, and a margin for the request's own. */
     private static final int OBJECT_BYTES = 128;

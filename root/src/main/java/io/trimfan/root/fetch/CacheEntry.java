@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param currentNanos the latest time at which the entry is known to have been current. Its age counts from then.
  * @param ttlEndNanos when a group may expire in the store, or {@link #NO_TTL}. From then on the entry counts as changed,
  *     since the change feed lags when many rows expire at once. Unlike a changed entry, it never stands in for a failed fetch.
+ *     Without a row, it is when the store forgets the entity's deletion.
  */
 record CacheEntry(@Nullable Row row, long currentNanos, State state, long ttlEndNanos) {
     static final long NO_TTL = Long.MAX_VALUE;
@@ -36,6 +37,11 @@ record CacheEntry(@Nullable Row row, long currentNanos, State state, long ttlEnd
         EXPIRING,
         /** The change feed has named the entity. */
         CHANGED
+    }
+
+    /** See {@link io.trimfan.store.RowRead#isDeleted}. */
+    boolean isDeleted() {
+        return row == null && ttlEndNanos != NO_TTL;
     }
 
     boolean isExpired(long nowNanos) {

@@ -20,6 +20,7 @@ public final class RowLookup {
     private final RequiredGroups groups;
     private final long startNanos;
     private final @Nullable Row[] rows;
+    private final BitSet deletedIndexes = new BitSet(0);
     private final List<Miss> misses = new ArrayList<>();
 
     RowLookup(long[] ids, RequiredGroups groups, long startNanos) {
@@ -31,6 +32,10 @@ public final class RowLookup {
 
     void setCachedRow(int index, @Nullable Row row) {
         rows[index] = row;
+    }
+
+    void setCachedDeletion(int index) {
+        deletedIndexes.set(index);
     }
 
     void addMiss(int index, PendingRow row) {
@@ -79,6 +84,7 @@ public final class RowLookup {
             CacheEntry entry = miss.row.entry.getNow(Optional.empty()).orElse(null);
             if (entry != null && !entry.isExpired(startNanos)) {
                 rows[miss.index] = entry.row();
+                deletedIndexes.set(miss.index, entry.isDeleted());
                 // What a stale replica lacks may have been written since.
                 if (startNanos - entry.currentNanos() >= CacheEntry.MAX_ABSENCE_AGE_NANOS
                         && !entry.hasGroups(miss.row.key.scope(), groups)) {
@@ -88,6 +94,7 @@ public final class RowLookup {
                 failedIndexes.set(miss.index);
             }
         }
-        return new FetchedRows(ids, rows, failedIndexes).unifyDuplicates();
+        deletedIndexes.andNot(failedIndexes);
+        return new FetchedRows(ids, rows, failedIndexes, deletedIndexes).unifyDuplicates();
     }
 }

@@ -70,6 +70,9 @@ final class ScopeCache {
             // fails.
             Row row = entry.row();
             lookup.setCachedRow(index, row);
+            if (entry.isDeleted()) {
+                lookup.setCachedDeletion(index);
+            }
             // Most rows have the same shape, so the names of their groups are compared once.
             boolean complete = row != null && completeRow != null && row.hasSameShape(completeRow);
             if (!complete && row != null && groups.isSatisfiedBy(scope, row)) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes the exact inputs of a request's candidates as the JSON fields that {@code model score} reads. */
 public final class InputWriter {
     public static final String ABSENT_KEY = "_absent";
+    public static final String DELETED_KEY = "_entity_deleted";
 
     private final FeatureSnapshot snapshot;
     private final Set<Feature> features;
@@ -54,6 +55,9 @@ public final class InputWriter {
                 .toList();
         if (!absentNames.isEmpty()) {
             json.writeObjectField(ABSENT_KEY, absentNames);
+        }
+        if (snapshot.candidates().deletedIndexes().get(candidateIndex)) {
+            json.writeBooleanField(DELETED_KEY, true);
         }
     }
 

@@ -101,6 +101,24 @@ class RowCacheTest {
     }
 
     @Test
+    void deletionIsCachedLikeAnAbsence() {
+        readFactory = _ -> new RowRead(null, 0, false, SECONDS.toMillis(100), null);
+        RowLookup first = lookUpRows(0, 1, 1);
+        completeFetches(7);
+        assertThat(first.collectRows().deletedIndexes().stream()).containsExactly(0, 1);
+        assertThat(lookUpRows(CacheEntry.MAX_ABSENCE_AGE_NANOS - 1, 1).collectRows().deletedIndexes().stream())
+                .containsExactly(0);
+
+        RowLookup rewritten = lookUpRows(CacheEntry.MAX_ABSENCE_AGE_NANOS, 1);
+        FetchedRows unanswered = lookUpRows(CacheEntry.MAX_ABSENCE_AGE_NANOS, 1).collectRows();
+        readFactory = RowRead::ofCurrent;
+        completeFetches(8);
+        assertThat(unanswered.failedIndexes().stream()).containsExactly(0);
+        assertThat(unanswered.deletedIndexes().stream()).isEmpty();
+        assertThat(rewritten.collectRows().deletedIndexes().stream()).isEmpty();
+    }
+
+    @Test
     void absenceIsCachedForOneSecond() {
         lookUpRows(0, 1);
         fetches.getLast().result.complete(new Row[1]);

@@ -262,7 +262,7 @@ final class EntryApplier {
         }
     }
 
-    /** Updates the expiry index, and {@code changedEntities} if the row changes. The caller stores the entity. */
+    /** Updates the expiry index, and {@code changedEntities} if a read may change. The caller stores the entity. */
     private void recordChange(
             Transaction transaction,
             ChangeRule rule,
@@ -271,7 +271,7 @@ final class EntryApplier {
             StoredEntity entity,
             List<RowTransition> changedEntities) {
         expiryIndex.recordChange(transaction, change, previous, entity);
-        if (!Arrays.equals(previous.row(), entity.row())) {
+        if (entity.mayReadDifferently(previous)) {
             changedEntities.add(rule.describeTransition(new EntityKey(change.scope(), change.id()), previous, entity));
         }
     }

@@ -235,8 +235,8 @@ final class SqliteConnection implements AutoCloseable {
 
     EncodedRows readRows(Scope scope, long[] ids) throws SQLException {
         // A JSON array is one parameter, so one prepared statement serves any number of IDs.
-        String sql = "SELECT ids.key, row, metadata FROM json_each(?) ids CROSS JOIN " + getTable(scope)
-                + " stored ON stored.id = ids.value LEFT JOIN " + getMetadataTable(scope) + " m ON m.id = stored.id";
+        String sql = "SELECT ids.key, row, metadata FROM json_each(?) ids LEFT JOIN " + getTable(scope)
+                + " stored ON stored.id = ids.value LEFT JOIN " + getMetadataTable(scope) + " m ON m.id = ids.value";
         byte[] @Nullable [] metadata = new byte[ids.length][];
         byte[] @Nullable [] rows = new byte[ids.length][];
         try (ResultSet result = prepareStatement(sql, Arrays.toString(ids)).executeQuery()) {
@@ -244,7 +244,7 @@ final class SqliteConnection implements AutoCloseable {
                 byte[] row = result.getBytes(2);
                 rows[result.getInt(1)] = row;
                 metadata[result.getInt(1)] = result.getBytes(3);
-                byteCount += row.length;
+                byteCount += row == null ? 0 : row.length;
                 if (byteCount > Bytes.MAX_BUFFER_SIZE) {
                     throw new TrimfanException(
                             Code.TOO_LARGE,
@@ -268,11 +268,13 @@ final class SqliteConnection implements AutoCloseable {
 
     /** Writes only the parts that differ from {@code previous}, so the change feed reports no skipped event. */
     void writeEntity(EntityKey key, StoredEntity previous, StoredEntity next, long sweepMillis) throws SQLException {
-        if (!Arrays.equals(previous.row(), next.row())) {
-            if (next.hasRow()) {
+        if (next.mayReadDifferently(previous)) {
+            // The feed's triggers are on the rows, so an entity that neither had nor has one gets an empty one first.
+            if (next.hasRow() || !previous.hasRow()) {
                 prepareStatement("REPLACE INTO " + getTable(key.scope()) + " VALUES (?, ?)", key.id(), next.row())
                         .executeUpdate();
-            } else {
+            }
+            if (!next.hasRow()) {
                 deleteRecord(getTable(key.scope()), key.id());
             }
         }

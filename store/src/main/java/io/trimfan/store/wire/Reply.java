@@ -27,7 +27,7 @@ public sealed interface Reply extends StoreMessage {
     /**
      * Encoded rows as of {@code index} or later, with null for an entity that has none.
      *
-     * @param ttlMillis each row's {@link io.trimfan.store.RowRead#ttlMillis}, or empty if no row expires
+     * @param ttlMillis each row's {@link io.trimfan.store.RowRead#ttlMillis}, or empty if none has one
      */
     record Rows(long index, long ageNanos, byte[] @Nullable [] rows, long[] ttlMillis) implements Reply {
         public LiveRow getRow(int position) {

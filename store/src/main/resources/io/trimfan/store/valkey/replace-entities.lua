@@ -53,6 +53,11 @@ for i = 1, (#ARGV - 3) / 5 do
       redis.call('DEL', leaseKey)
     end
     storeValue(rowKey, oldHeader, row)
+    -- Clients track only the keys of rows, and must learn of the deletion of an entity that had none.
+    if row == '' and oldHeader == '' and metadata ~= '' and metadata ~= oldMetadata then
+      redis.call('SET', rowKey, '')
+      redis.call('DEL', rowKey)
+    end
     storeValue(metadataKey, oldMetadata, metadata)
     if evicts and row ~= '' and metadata ~= '' then
       redis.call('PEXPIREAT', rowKey, NEVER_MILLIS)

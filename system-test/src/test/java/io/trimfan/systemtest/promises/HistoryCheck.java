@@ -23,6 +23,7 @@ final class HistoryCheck {
             "DEADLINE_EXCEEDED",
             "FETCH_FAILED",
             "ENTITY_NOT_FOUND",
+            "ENTITY_DELETED",
             "GROUP_NOT_WRITTEN",
             "FEATURE_NOT_SUPPLIED",
             "cold start",

@@ -207,6 +207,12 @@ final class ResponseCheck {
         int index = unscored.required("index").asInt();
         String reason = unscored.required("reason").asText();
         observations.add(reason);
+        if (reason.equals("ENTITY_DELETED")) {
+            if (!candidates.get(index).isDeletionFresh()) {
+                addViolation(Promise.FRESH_ROWS, "%s is wrongly listed as deleted".formatted(candidates.get(index)));
+            }
+            return;
+        }
         Feature feature = model.terms().stream()
                 .map(LinearModel.Term::feature)
                 .filter(read -> read.name().equals(unscored.path("feature").asText()))

@@ -51,11 +51,24 @@ final class RowCheck {
         return revision == null || (changeIndex >= 0 && isUsable(changeIndex, MAX_ROW_AGE_NANOS));
     }
 
-    /** Whether the entity lacked {@code group} recently enough for the response to rely on that. */
+    /** Whether the entity lacked {@code group}, and was not deleted, recently enough for the response to rely on that. */
     boolean isAbsenceFresh(String group) {
         return IntStream.range(-1, changes.size())
-                .filter(index -> index < 0 || !changes.get(index).seedByGroup().containsKey(group))
+                .filter(index -> index < 0
+                        || (!isDeletion(index)
+                                && !changes.get(index).seedByGroup().containsKey(group)))
                 .anyMatch(index -> isUsable(index, MAX_ABSENCE_AGE_NANOS));
+    }
+
+    /** Whether a deletion was the entity's last change recently enough for the response to rely on that. */
+    boolean isDeletionFresh() {
+        return revision == null
+                && IntStream.range(0, changes.size())
+                        .anyMatch(index -> isDeletion(index) && isUsable(index, MAX_ABSENCE_AGE_NANOS));
+    }
+
+    private boolean isDeletion(int index) {
+        return changes.get(index).seedByGroup().isEmpty();
     }
 
     // The root that takes a change must use it at once.

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * What one response says about one register.
@@ -25,7 +26,8 @@ record Read(Register register, int stamp, String revision, Exchange exchange) {
     /** A score that is no positive integer, or a slot that has no score and no reason that fits. */
     static final int INVALID = -2;
 
-    private static final Set<String> ABSENCE_REASONS = Set.of("ENTITY_NOT_FOUND", "GROUP_NOT_WRITTEN");
+    private static final Set<String> ABSENCE_REASONS =
+            Set.of("ENTITY_NOT_FOUND", "ENTITY_DELETED", "GROUP_NOT_WRITTEN");
 
     /** Returns the distinct reads of a response, or a failed read of each register if the call failed. */
     static List<Read> parseExchange(Exchange exchange) {
@@ -49,10 +51,23 @@ record Read(Register register, int stamp, String revision, Exchange exchange) {
         }
         Register user = new Register(Group.PROFILE, exchange.userId());
         String userRevision = response.path("user_revision").textValue();
-        Arrays.stream(parseStamps(results.get(Group.PROFILE), candidateCount))
+        JsonNode profileResult = results.get(Group.PROFILE);
+        int[] userStamps = parseStamps(profileResult, candidateCount);
+        // The slot of a deleted candidate says nothing about the user. The candidate's own registers are checked above.
+        IntStream.range(0, candidateCount)
+                .filter(index -> !isDeleted(profileResult, index))
+                .map(index -> userStamps[index])
                 .distinct()
                 .forEach(stamp -> reads.add(new Read(user, stamp, userRevision, exchange)));
         return reads;
+    }
+
+    private static boolean isDeleted(JsonNode result, int index) {
+        return result != null
+                && result.path("unscored")
+                        .valueStream()
+                        .anyMatch(unscored -> unscored.required("index").asInt() == index
+                                && unscored.required("reason").asText().equals("ENTITY_DELETED"));
     }
 
     Call getCall() {
