@@ -27,7 +27,15 @@ class BenchCommandsTest {
         Path reportFile = directory.resolve("report.json");
         Instant startTime = Instant.now();
 
-        Cli.runCommand("bench", "run", WORKLOAD, "--report", reportFile, "--feature-store=sqlite", "--warmup=5s")
+        Cli.runCommand(
+                        "bench",
+                        "run",
+                        WORKLOAD,
+                        "--report",
+                        reportFile,
+                        "--feature-store=sqlite",
+                        "--warmup=5s",
+                        "--time-scale=2")
                 .assertSuccess();
 
         JsonNode report = Json.MAPPER.readTree(reportFile.toFile());
@@ -69,7 +77,8 @@ class BenchCommandsTest {
                     address,
                     "--result",
                     first,
-                    "--warmup=5s");
+                    "--warmup=5s",
+                    "--time-scale=2");
             follower.join();
         }
 
@@ -80,7 +89,10 @@ class BenchCommandsTest {
     }
 
     private static void assertWholeWorkloadRan(JsonNode report) {
-        assertThat(report.get("request_count").asInt()).isBetween(130, 230);
+        assertThat(report.get("request_count").asInt()).isBetween(290, 430);
+        assertThat(report.at("/results_by_version/model-1/2").asInt()).isPositive();
+        assertThat(report.at("/rollouts/0/scoring_seconds").asDouble()).isPositive();
+        assertThat(report.at("/rollouts/0/convergence_seconds").asDouble()).isPositive();
         assertThat(report.get("checked_score_count").asInt()).isGreaterThan(20_000);
         assertThat(report.get("events")).hasSize(4);
         assertThat(report.at("/unscored_reasons/ENTITY_NOT_FOUND").asInt()).isPositive();

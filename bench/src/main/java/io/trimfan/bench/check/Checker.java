@@ -13,6 +13,7 @@ import io.trimfan.bench.generator.GeneratedFeature;
 import io.trimfan.bench.generator.ModelGenerator;
 import io.trimfan.bench.generator.RequestGenerator;
 import io.trimfan.bench.history.History;
+import io.trimfan.bench.history.Interval;
 import io.trimfan.bench.history.Trial;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -22,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /** Checks every response of a trial. Thread-safe. */
 public final class Checker {
@@ -32,6 +34,10 @@ public final class Checker {
     final RequestGenerator requests;
     final RowIndex rows;
     final VersionTimeline timeline;
+
+    /** The periods in which rows may be as old as {@link Trial#PROPAGATION_LIMIT_SECONDS}. */
+    final List<Interval> disturbances;
+
     final RowBlock.Layout layout;
 
     @SuppressWarnings("ThreadLocalUsage") // The blocks belong to this layout, and to threads that end with checkLog.
@@ -47,6 +53,9 @@ public final class Checker {
         rows = new RowIndex(trial.workload(), history.writes());
         timeline = new VersionTimeline(history.steps(), trial.faults());
 
+        disturbances = Stream.concat(trial.faults().stream(), trial.listOverloadPhases().stream())
+                .map(interval -> interval.extendBy(Trial.PROPAGATION_LIMIT_SECONDS))
+                .toList();
         ModelGenerator generator = new ModelGenerator(dataset);
         List<GeneratedFeature> features = new ArrayList<>(dataset.getFeatures());
         history.versions().forEach(derivation -> features.addAll(generator.deriveVersion(derivation)));

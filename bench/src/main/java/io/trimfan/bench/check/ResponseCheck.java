@@ -37,6 +37,7 @@ final class ResponseCheck {
     private final int candidateCount;
     private final double sentAt;
     private final double receivedAt;
+    private final Tally.Period period;
     private final Tally tally = Tally.createEmpty();
     private final List<@Nullable RowVersion> candidateRows = new ArrayList<>();
     private @Nullable RowVersion userRow;
@@ -57,6 +58,9 @@ final class ResponseCheck {
         candidateCount = request.candidateIds().length();
         sentAt = checker.trial.origin() + exchange.scheduledAt();
         receivedAt = sentAt + exchange.latency();
+        period = checker.disturbances.stream().anyMatch(interval -> interval.overlaps(sentAt, receivedAt))
+                ? Tally.Period.DISTURBED
+                : Tally.Period.STEADY;
     }
 
     Tally runChecks() {
@@ -125,15 +129,24 @@ final class ResponseCheck {
         RowVersion row = checker.rows.findRow(scope, id, revision);
         if (row == null && revision != 0) {
             addViolation(Violation.WRONG_SCORE, "%s %d never had revision %d", scope, id, revision);
-        } else if (row != null && sentAt - row.getSupersededAt() > Trial.PROPAGATION_LIMIT_SECONDS) {
-            addViolation(
-                    Violation.STALE_ROW,
-                    "%s %d was superseded %.1f s before",
-                    scope,
-                    id,
-                    sentAt - row.getSupersededAt());
+        } else if (row != null && row.getSupersededAt() < sentAt) {
+            checkRowAge(scope, id, sentAt - row.getSupersededAt());
         }
         return row;
+    }
+
+    private void checkRowAge(Scope scope, long id, double seconds) {
+        tally.rowAges().merge(period, seconds, Math::max);
+        double limit = period == Tally.Period.STEADY ? Trial.ROW_AGE_LIMIT_SECONDS : Trial.PROPAGATION_LIMIT_SECONDS;
+        if (seconds > limit) {
+            addViolation(
+                    Violation.STALE_ROW,
+                    "%s %d was superseded %.2f s before, expected at most %.0f s",
+                    scope,
+                    id,
+                    seconds,
+                    limit);
+        }
     }
 
     /** Checks that every partition is listed exactly once, and returns the results with a known version. */
@@ -230,6 +243,9 @@ final class ResponseCheck {
             addViolation(Violation.WRONG_SCORE, "%s differs from the reference", describeResult(result));
         }
         tally.scoreCountByLeaf().merge(result.getLeafId(), (long) candidateCount - listed.cardinality(), Long::sum);
+        if (exchange.scheduledAt() >= 0 && listed.cardinality() < candidateCount) {
+            tally.getVersionCounts(result.getModel(), result.getVersion()).addResult(exchange.scheduledAt());
+        }
     }
 
     /** Returns the indexes that the result lists as unscored. */

@@ -2,6 +2,7 @@ package io.trimfan.bench.check;
 
 import io.trimfan.bench.driver.Cause;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import java.util.TreeMap;
  * @param requiredBytesByPartition the required bytes of the requests that each partition answered after the warm-up
  * @param scoreCountByLeaf the scores that responses attributed to each leaf
  * @param secondsByRollback from the start of each rollback to the last response from a version that it withdrew
+ * @param countsByModelAndVersion the results after the warm-up
+ * @param rowAges the longest times from the write that superseded a row to a request that still used it
  */
 public record Tally(
         List<Outcome> outcomes,
@@ -31,7 +34,15 @@ public record Tally(
         Map<String, Long> clientCounters,
         Map<String, Long> requiredBytesByPartition,
         Map<String, Long> scoreCountByLeaf,
-        Map<String, Double> secondsByRollback) {
+        Map<String, Double> secondsByRollback,
+        Map<String, Map<String, VersionCounts>> countsByModelAndVersion,
+        Map<Period, Double> rowAges) {
+    /** Selects the limit on a row's age. */
+    public enum Period {
+        STEADY,
+        /** A fault or an overload phase, and the 30 s after it. */
+        DISTURBED
+    }
 
     public static Tally createEmpty() {
         return new Tally(
@@ -46,7 +57,9 @@ public record Tally(
                 new TreeMap<>(),
                 new HashMap<>(),
                 new HashMap<>(),
-                new HashMap<>());
+                new HashMap<>(),
+                new HashMap<>(),
+                new EnumMap<>(Period.class));
     }
 
     public void addAll(Tally other) {
@@ -62,6 +75,16 @@ public record Tally(
         addCounts(requiredBytesByPartition, other.requiredBytesByPartition);
         addCounts(scoreCountByLeaf, other.scoreCountByLeaf);
         other.secondsByRollback.forEach((rollback, seconds) -> secondsByRollback.merge(rollback, seconds, Math::max));
+        other.countsByModelAndVersion.forEach((model, countsByVersion) -> countsByVersion.forEach(
+                (version, counts) -> getVersionCounts(model, version).addAll(counts)));
+        other.rowAges.forEach((period, seconds) -> rowAges.merge(period, seconds, Math::max));
+    }
+
+    /** Returns the version's counts, which this call adds if there are none. */
+    public VersionCounts getVersionCounts(String model, String version) {
+        return countsByModelAndVersion
+                .computeIfAbsent(model, _ -> new HashMap<>())
+                .computeIfAbsent(version, _ -> VersionCounts.createEmpty());
     }
 
     public long countViolations(Violation violation) {

@@ -26,7 +26,7 @@ final class VersionTimeline {
 
     /**
      * Whether a deployment selected the result's version for its leaf before {@code receivedAt}, and was not replaced
-     * more than 30 s before {@code sentAt}. A fault can delay the loading of a version, so it restarts the 30 s.
+     * more than 30 s, or by a promotion 60 s, before {@code sentAt}. A fault can delay the loading of a version, so it restarts that time.
      * Rollbacks get no such allowance: see {@link #findPendingRollback}.
      */
     boolean isAllowed(PartitionResult result, double sentAt, double receivedAt) {
@@ -34,10 +34,14 @@ final class VersionTimeline {
         if (laterSteps == null || laterSteps.isEmpty()) {
             return laterSteps != null;
         }
-        double deadline = laterSteps.getFirst().lastAttempt().end() + Trial.PROPAGATION_LIMIT_SECONDS;
+        RolloutStep replacement = laterSteps.getFirst();
+        double limit = !replacement.rollback() && replacement.deployment().canary() == null
+                ? Trial.PROMOTION_LIMIT_SECONDS
+                : Trial.PROPAGATION_LIMIT_SECONDS;
+        double deadline = replacement.lastAttempt().end() + limit;
         for (Interval fault : faults) {
             if (fault.start() <= deadline) {
-                deadline = Math.max(deadline, fault.end() + Trial.PROPAGATION_LIMIT_SECONDS);
+                deadline = Math.max(deadline, fault.end() + limit);
             }
         }
         return sentAt <= deadline;

@@ -6,7 +6,7 @@ public enum Violation {
     WRONG_SCORE,
     /** A partition is not listed exactly once, a result lacks scores, or {@code complete} is true although it is not. */
     SILENT_PARTIAL,
-    /** A row revision was superseded more than 30 s before the request. */
+    /** A row revision was superseded more than 2 s before the request, or 30 s around a fault or overload. */
     STALE_ROW,
     /** A result names a model, version or signature ID that its leaf could not have been running. */
     WRONG_VERSION,

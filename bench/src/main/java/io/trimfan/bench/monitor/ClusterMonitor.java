@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Samples a cluster during one trial. Each node has its own virtual thread, so a paused node delays no other. */
 public final class ClusterMonitor {
     public static final String LEAF_RECEIVED_BYTES = "trimfan_leaf_received_bytes_total";
+    public static final String LEAF_LOADED_BYTES = "trimfan_leaf_loaded_bytes_total";
 
     private static final int ROOT_PERIOD_SECONDS = 1;
     // A scrape costs a leaf as much CPU as dozens of requests, so leaves are scraped rarely and at different times.
@@ -38,6 +39,8 @@ public final class ClusterMonitor {
     private final List<LeafInterval> leafIntervals = new ArrayList<>();
     private final Map<Integer, Double> sentBytesBySecond = new TreeMap<>();
     private final Map<Integer, Double> responseCountBySecond = new TreeMap<>();
+
+    private double loadedBytes;
 
     private volatile double origin;
 
@@ -82,6 +85,10 @@ public final class ClusterMonitor {
                 origin - Trial.MEASUREMENT_LEAD_SECONDS,
                 counters,
                 cpuSecondsByRole,
+                loadedBytes
+                        + scrapers.values().stream()
+                                .mapToDouble(scraper -> scraper.getFirstValue(LEAF_LOADED_BYTES))
+                                .sum(),
                 leafIntervals,
                 interruptedLeaves,
                 sentBytesBySecond,
@@ -137,6 +144,7 @@ public final class ClusterMonitor {
                     increase.getValue(LEAF_RECEIVED_BYTES),
                     increase.getValue("trimfan_leaf_required_bytes_total"),
                     increase.getValue("trimfan_leaf_scored_candidates_total")));
+            loadedBytes += increase.getValue(LEAF_LOADED_BYTES);
             if (increase.restarted()) {
                 interruptedLeaves.add(endpoint.nodeId());
             }

@@ -39,6 +39,7 @@ final class CounterScraper {
     private final HttpRequest request;
     private Map<String, Double> previousValues = Map.of();
     private double previousTime;
+    private Map<String, Double> firstValues = Map.of();
 
     CounterScraper(HttpClient client, URI uri) {
         this.client = client;
@@ -67,9 +68,17 @@ final class CounterScraper {
                 Double::sum));
         Increase increase = new Increase(previousTime, BenchClock.getSeconds(), restarted, bySeries);
         boolean isFirst = previousValues.isEmpty();
+        if (isFirst) {
+            firstValues = values;
+        }
         previousValues = values;
         previousTime = increase.end();
         return isFirst ? Optional.empty() : Optional.of(increase);
+    }
+
+    /** Returns what the node had counted before the first increase. */
+    double getFirstValue(String series) {
+        return firstValues.getOrDefault(series, 0.0);
     }
 
     boolean hasScrapedSince(double time) {

@@ -10,6 +10,7 @@ import java.util.Set;
  *
  * @param start when {@code counters} and {@code cpuSecondsByRole} began to count, just before the end of the warm-up
  * @param counters the increase of each series, summed over nodes, models and versions
+ * @param loadedBytes the leaves' table loads since they started
  * @param leafIntervals these also cover the warm-up
  * @param interruptedLeaves the leaves with a gap in their counters, because they restarted or did not answer
  */
@@ -17,6 +18,7 @@ public record Measurements(
         double start,
         Map<String, Double> counters,
         Map<String, Double> cpuSecondsByRole,
+        double loadedBytes,
         List<LeafInterval> leafIntervals,
         Set<String> interruptedLeaves,
         Map<Integer, Double> sentBytesBySecond,

@@ -1,5 +1,6 @@
 package io.trimfan.bench.report;
 
+import io.trimfan.bench.history.RolloutOutcome;
 import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.monitor.Measurements;
 import java.util.List;
@@ -11,4 +12,9 @@ import java.util.List;
  * @param errors the events that could not be carried out, which fail the run
  */
 public record Observation(
-        Trial trial, String featureStore, int rootCount, Measurements measurements, List<String> errors) {}
+        Trial trial,
+        String featureStore,
+        int rootCount,
+        Measurements measurements,
+        List<RolloutOutcome> rollouts,
+        List<String> errors) {}

@@ -26,10 +26,13 @@ public record Report(
         long requestCount,
         double completeFraction,
         double floorCompleteFraction,
+        Window worstWindow,
         long checkedScoreCount,
         long wrongScoreCount,
         long silentPartialCount,
         long staleRowCount,
+        double rowAgeSecondsMax,
+        double steadyRowAgeSecondsMax,
         long wrongVersionCount,
         long unjustifiedUnscoredCount,
         long lateResponseCount,
@@ -53,12 +56,36 @@ public record Report(
         Map<String, Long> clientCounters,
         Map<String, Long> rootCounters,
         Map<String, Stage> rootStagesMs,
+        Map<String, Map<String, Long>> resultsByVersion,
+        List<Rollout> rollouts,
         List<Marker> events,
         List<Second> timeline,
         List<ResourceSample> resources) {
 
     /** When and on what the benchmark ran. {@code startTime} is the end of the warm-up. */
-    public record Setup(Instant startTime, int deadlineMs, int rootCount, int partitionCount, int leafCount) {}
+    public record Setup(
+            Instant startTime,
+            double durationSeconds,
+            int deadlineMs,
+            int rootCount,
+            int partitionCount,
+            int leafCount) {}
+
+    /** The 10 s of traffic with the lowest {@code floorCompleteFraction}. */
+    public record Window(int startSecond, double completeFraction) {}
+
+    /**
+     * One rollout event.
+     *
+     * @param convergenceSeconds null if the model's next event or the end of the traffic came first
+     * @param scoringSeconds set for a canary only
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Rollout(
+            String description,
+            double startSecond,
+            @Nullable Double convergenceSeconds,
+            @Nullable Double scoringSeconds) {}
 
     /** Exact nearest-rank percentiles, which are 0 if there are no values. */
     public record Latency(double p50, double p99, double p999, double max) {
@@ -80,6 +107,7 @@ public record Report(
      * Bytes to all partitions, per answered request.
      *
      * @param steadyLeafCount the number of leaves over which {@code worstLeafRatio} is the maximum
+     * @param loaded the total of all leaves' table loads since they started, which no other figure includes
      */
     public record ByteCounts(
             long unionPerRequest,
@@ -87,7 +115,9 @@ public record Report(
             long sentPerRequest,
             long worstSecondSentPerRequest,
             double worstLeafRatio,
-            int steadyLeafCount) {}
+            int steadyLeafCount,
+            long loaded,
+            long loadedDuringTraffic) {}
 
     /** The duration of one stage in the roots. Percentiles are interpolated within the roots' histogram buckets. */
     public record Stage(double mean, double p50, double p99) {}

@@ -20,6 +20,7 @@ import io.trimfan.bench.workload.Traffic;
 import io.trimfan.launcher.NodeRole;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class ReportBuilder {
 
     private static final double MAX_LEAF_BYTE_RATIO = 1.1;
     private static final double RECOVERY_SECONDS = 2;
+    private static final int WINDOW_SECONDS = 10;
 
     private final Observation observation;
     private final Trial trial;
@@ -60,9 +62,15 @@ public final class ReportBuilder {
     private Report build(boolean trimming) {
         violations.addAll(tally.describeViolations());
         violations.addAll(observation.errors());
-        double floorCompleteFraction = checkCompleteness();
+        List<Interval> exclusions = addOverloadAndRecovery(trial.outages());
+        List<Outcome> floorOutcomes = outcomes.stream()
+                .filter(outcome -> !overlapsAny(outcome, exclusions))
+                .toList();
+        double floorCompleteFraction = checkCompleteness(floorOutcomes);
         checkOverloadLatency();
         double rollbackSeconds = checkRollbacks();
+        RolloutAudit rolloutAudit = new RolloutAudit(observation, tally);
+        List<Report.Rollout> rollouts = rolloutAudit.checkRollouts(violations::add);
         List<Report.Second> timeline = buildTimeline();
         Report.ByteCounts bytes = checkLeaves(trimming);
         Map<String, Long> rootCounters = RootFigures.extractCounters(measurements);
@@ -71,6 +79,7 @@ public final class ReportBuilder {
                 observation.featureStore(),
                 new Report.Setup(
                         Instant.ofEpochSecond((long) trial.origin()),
+                        Report.roundFigure(trial.workload().traffic().getDurationSeconds()),
                         trial.workload().traffic().deadlineMillis(),
                         observation.rootCount(),
                         trial.workload().partitionCount(),
@@ -83,12 +92,15 @@ public final class ReportBuilder {
                 outcomes.size(),
                 computeCompleteFraction(outcomes),
                 floorCompleteFraction,
+                findWorstWindow(floorOutcomes),
                 tally.scoreCountByLeaf().values().stream()
                         .mapToLong(Long::longValue)
                         .sum(),
                 tally.countViolations(Violation.WRONG_SCORE),
                 tally.countViolations(Violation.SILENT_PARTIAL),
                 tally.countViolations(Violation.STALE_ROW),
+                Report.roundFigure(tally.rowAges().values().stream().reduce(0.0, Math::max)),
+                Report.roundFigure(tally.rowAges().getOrDefault(Tally.Period.STEADY, 0.0)),
                 tally.countViolations(Violation.WRONG_VERSION),
                 tally.countViolations(Violation.UNJUSTIFIED_UNSCORED),
                 countOutcomes(outcomes, Kind.LATE) + countOutcomes(outcomes, Kind.TIMED_OUT),
@@ -116,16 +128,36 @@ public final class ReportBuilder {
                 tally.clientCounters(),
                 rootCounters,
                 RootFigures.extractStages(measurements),
+                rolloutAudit.countResults(),
+                rollouts,
                 listMarkers(),
                 timeline,
                 measurements.resources());
     }
 
-    private double checkCompleteness() {
-        List<Interval> exclusions = addOverloadAndRecovery(trial.outages());
-        List<Outcome> counted = outcomes.stream()
-                .filter(outcome -> !overlapsAny(outcome, exclusions))
-                .toList();
+    private Report.Window findWorstWindow(List<Outcome> counted) {
+        int secondCount = (int) Math.ceil(trial.workload().traffic().getDurationSeconds());
+        long[] requestCounts = new long[Math.max(secondCount, WINDOW_SECONDS) + 1];
+        long[] completeCounts = new long[requestCounts.length];
+        for (Outcome outcome : counted) {
+            int index = Math.min((int) outcome.scheduledAt() + 1, requestCounts.length - 1);
+            requestCounts[index]++;
+            completeCounts[index] += outcome.kind() == Kind.COMPLETE ? 1 : 0;
+        }
+        Arrays.parallelPrefix(requestCounts, Long::sum);
+        Arrays.parallelPrefix(completeCounts, Long::sum);
+        Report.Window worst = new Report.Window(0, 1);
+        for (int start = 0, end = WINDOW_SECONDS; end < requestCounts.length; start++, end++) {
+            double fraction = (double) (completeCounts[end] - completeCounts[start])
+                    / (requestCounts[end] - requestCounts[start]);
+            if (fraction < worst.completeFraction()) {
+                worst = new Report.Window(start, fraction);
+            }
+        }
+        return worst;
+    }
+
+    private double checkCompleteness(List<Outcome> counted) {
         double fraction = computeCompleteFraction(counted);
         if (fraction < COMPLETENESS_FLOOR) {
             violations.add("%d of %d requests outside overload and outages were complete, expected at least 99.9%%"
@@ -204,7 +236,9 @@ public final class ReportBuilder {
                 Math.round(divideByResponseCount(measurements.getCounter(ClusterMonitor.LEAF_RECEIVED_BYTES))),
                 computeWorstSecondBytes(),
                 worst.getValue(),
-                ratioByLeaf.size());
+                ratioByLeaf.size(),
+                Math.round(measurements.loadedBytes()),
+                Math.round(measurements.getCounter(ClusterMonitor.LEAF_LOADED_BYTES)));
     }
 
     private @Nullable Double computeStoreRowsPerCandidate(Map<String, Long> rootCounters) {
@@ -256,7 +290,7 @@ public final class ReportBuilder {
     }
 
     private List<Report.Marker> listMarkers() {
-        List<Interval> intervals = listOverloadPhases();
+        List<Interval> intervals = new ArrayList<>(trial.listOverloadPhases());
         intervals.addAll(trial.faults());
         trial.history().steps().forEach(step -> intervals.add(step.lastAttempt()));
         for (Event event : trial.workload().events()) {
@@ -275,21 +309,9 @@ public final class ReportBuilder {
     }
 
     private List<Interval> addOverloadAndRecovery(List<Interval> intervals) {
-        return Stream.concat(intervals.stream(), listOverloadPhases().stream())
+        return Stream.concat(intervals.stream(), trial.listOverloadPhases().stream())
                 .map(interval -> interval.extendBy(RECOVERY_SECONDS))
                 .toList();
-    }
-
-    private List<Interval> listOverloadPhases() {
-        List<Interval> intervals = new ArrayList<>();
-        double start = trial.origin();
-        for (Traffic.Phase phase : trial.workload().traffic().phases()) {
-            if (phase.overload()) {
-                intervals.add(new Interval("overload", start, start + phase.durationSeconds()));
-            }
-            start += phase.durationSeconds();
-        }
-        return intervals;
     }
 
     private long averageOverResponses(ToLongFunction<Outcome> value) {

@@ -5,10 +5,14 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The few lines of a report that a terminal shows. The violations are left to the caller, as errors. */
 public final class ReportSummary {
@@ -48,6 +52,10 @@ public final class ReportSummary {
                         report.lateResponseCount(),
                         report.refusedCount(),
                         report.failedCount()));
+        Report.Window window = report.worstWindow();
+        lines.put(
+                "worst 10 s",
+                formatText("%.3f%% complete, from second %d", window.completeFraction() * 100, window.startSecond()));
         lines.put(
                 "checked",
                 formatText(
@@ -56,6 +64,11 @@ public final class ReportSummary {
                         report.wrongScoreCount(),
                         report.silentPartialCount(),
                         report.staleRowCount()));
+        lines.put(
+                "oldest row",
+                formatText(
+                        "superseded %.2f s before its request; %.2f s without faults and overload",
+                        report.rowAgeSecondsMax(), report.steadyRowAgeSecondsMax()));
         Report.Latency latency = report.latencyMs();
         lines.put(
                 "latency",
@@ -74,6 +87,13 @@ public final class ReportSummary {
                         bytes.steadyLeafCount() == 0
                                 ? "no leaf had a steady state with 1 kB per request"
                                 : formatText("worst leaf %.3fx", bytes.worstLeafRatio())));
+        if (bytes.loaded() > 0) {
+            lines.put(
+                    "table loads",
+                    formatText(
+                            "%s, %s of them during the traffic",
+                            formatBytes(bytes.loaded()), formatBytes(bytes.loadedDuringTraffic())));
+        }
         if (report.oneExchangeFraction() != null) {
             lines.put(
                     "exchanges",
@@ -107,12 +127,40 @@ public final class ReportSummary {
                     Joiner.on(", ").withKeyValueSeparator(' ').join(report.missingReasons()) + " (with the warm-up)");
         }
         lines.putAll(describeCauses(report));
+        lines.putAll(describeRollouts(report.rollouts()));
         if (report.rollbackSecondsMax() > 0) {
             lines.put("rollback", formatText("%.2f s at most", report.rollbackSecondsMax()));
         }
         lines.putAll(ResourceTrend.describeTrends(
                 report.resources(), report.timeline().size()));
         return lines;
+    }
+
+    private static Map<String, String> describeRollouts(List<Report.Rollout> rollouts) {
+        Map<String, String> rows = new LinkedHashMap<>();
+        DoubleSummaryStatistics scoring = summarizeSeconds(rollouts, Report.Rollout::scoringSeconds);
+        if (scoring.getCount() > 0) {
+            rows.put(
+                    "canaries",
+                    formatText("%d scored for %.1f to %.1f s", scoring.getCount(), scoring.getMin(), scoring.getMax()));
+        }
+        DoubleSummaryStatistics convergence = summarizeSeconds(rollouts, Report.Rollout::convergenceSeconds);
+        if (convergence.getCount() > 0) {
+            rows.put(
+                    "rollouts",
+                    formatText(
+                            "%d of %d converged, in %.1f s at most",
+                            convergence.getCount(), rollouts.size(), convergence.getMax()));
+        }
+        return rows;
+    }
+
+    private static DoubleSummaryStatistics summarizeSeconds(
+            List<Report.Rollout> rollouts, Function<Report.Rollout, @Nullable Double> figure) {
+        return rollouts.stream()
+                .flatMap(rollout -> Stream.ofNullable(figure.apply(rollout)))
+                .mapToDouble(Double::doubleValue)
+                .summaryStatistics();
     }
 
     /** Returns one row of the table per cause that occurred, the most frequent first. */

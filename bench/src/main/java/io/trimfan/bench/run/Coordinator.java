@@ -127,14 +127,17 @@ public final class Coordinator implements AutoCloseable {
                 + START_DELAY_SECONDS
                 + workload.traffic().warmupSeconds();
         TrialClock clock = new TrialClock(origin, workload.traffic().getDurationSeconds());
+        ConvergenceWatcher watcher = new ConvergenceWatcher(workload, new TopologyAdmin(registry)::listLeaves);
         EventRunner eventRunner = new EventRunner(
                 rollouts,
+                watcher,
                 fault -> requireNonNull(injector).injectFault(fault),
                 writes -> featureWriter.runEvent(writes, generator, clock));
         var sampling = monitor.startSampling(clock);
         var updates =
                 CompletableFuture.runAsync(() -> featureWriter.runUpdates(plan, generator, clock), THREAD_PER_TASK);
         var events = CompletableFuture.supplyAsync(() -> eventRunner.runEvents(workload, clock), THREAD_PER_TASK);
+        var polling = CompletableFuture.runAsync(() -> watcher.pollDuringTraffic(clock), THREAD_PER_TASK);
         double seconds = trafficSender.applyAsDouble(origin);
         if (seconds < clock.getDurationSeconds()) {
             clock.endEarly();
@@ -142,6 +145,7 @@ public final class Coordinator implements AutoCloseable {
         sampling.join();
         Measurements measurements = monitor.finishSampling();
         updates.join();
+        polling.join();
 
         List<String> errors = new ArrayList<>(events.join());
         List<Interval> faults = List.of();
@@ -157,6 +161,7 @@ public final class Coordinator implements AutoCloseable {
                 describeStore(),
                 cluster.roots().size(),
                 measurements,
+                watcher.getOutcomes(),
                 errors);
     }
 

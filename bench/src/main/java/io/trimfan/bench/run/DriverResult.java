@@ -27,7 +27,7 @@ public record DriverResult(
         int driverCount,
         Tally tally,
         @Nullable Observation observation) {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     public DriverResult {
         if (formatVersion != FORMAT_VERSION) {
@@ -43,6 +43,7 @@ public record DriverResult(
                         observation.featureStore(),
                         observation.rootCount(),
                         observation.measurements(),
+                        observation.rollouts(),
                         observation.errors());
         return new DriverResult(FORMAT_VERSION, trial.origin(), plan.driverIndex(), plan.driverCount(), tally, compact);
     }

@@ -21,15 +21,21 @@ final class EventRunner {
     private static final int FILE_ORDER_TIMEOUT_SECONDS = 2;
 
     private final RolloutRunner rollouts;
+    private final ConvergenceWatcher watcher;
     private final Consumer<Event.Fault> faultHandler;
     private final Consumer<Event.Writes> writeHandler;
     private final List<CompletableFuture<?>> writeEvents = new ArrayList<>();
     private final Map<Integer, CompletableFuture<?>> lastEventByModel = new HashMap<>();
     private final List<String> errors = new CopyOnWriteArrayList<>();
 
-    EventRunner(RolloutRunner rollouts, Consumer<Event.Fault> faultHandler, Consumer<Event.Writes> writeHandler) {
+    EventRunner(
+            RolloutRunner rollouts,
+            ConvergenceWatcher watcher,
+            Consumer<Event.Fault> faultHandler,
+            Consumer<Event.Writes> writeHandler) {
         this.writeHandler = writeHandler;
         this.rollouts = rollouts;
+        this.watcher = watcher;
         this.faultHandler = faultHandler;
     }
 
@@ -64,7 +70,7 @@ final class EventRunner {
         CompletableFuture<?> previous = lastEventByModel.getOrDefault(event.model(), CompletableFuture.allOf());
         boolean isDelayed = !previous.isDone() || (event instanceof Event.Canary canary && canary.newFeatures());
         CompletableFuture<?> current = previous.thenRunAsync(
-                () -> runEvent(event, () -> rollouts.runEvent(event, mayRetry)),
+                () -> runEvent(event, () -> rollouts.runEvent(event, mayRetry).ifPresent(watcher::addRollout)),
                 Thread.ofPlatform().name("rollout").daemon()::start);
         lastEventByModel.put(event.model(), current);
         if (nextEventIsSimultaneous && !isDelayed) {

@@ -80,10 +80,10 @@ public final class GoodputSearch {
         double rate = Math.max(MIN_RATE, workload.traffic().phases().getFirst().requestsPerSecond());
         while (failingRate > passingRate * RESOLUTION) {
             Report report = runProbe(rate);
-            if (report.countWrongAnswers() > 0 || rate < MIN_RATE) {
+            if (hasWrongAnswer(report) || rate < MIN_RATE) {
                 return new Result(0, steps, report);
             }
-            if (isComplete(report)) {
+            if (isWithinCapacity(report)) {
                 passingRate = rate;
             } else {
                 failingRate = rate;
@@ -99,7 +99,7 @@ public final class GoodputSearch {
         Report report = runTrial(false, rate, PROBE_SECONDS);
         // The first probe meets a cold cluster, and its failure would cap every later rate.
         boolean isMarginal = steps.size() == 1 || report.completeFraction() >= MARGINAL_COMPLETE_FRACTION;
-        return isMarginal && !isComplete(report) && report.countWrongAnswers() == 0
+        return isMarginal && !isWithinCapacity(report) && !hasWrongAnswer(report)
                 ? runTrial(false, rate, PROBE_SECONDS)
                 : report;
     }
@@ -110,10 +110,10 @@ public final class GoodputSearch {
         for (int failureCount = 1; ; failureCount++) {
             // At least one lifetime of a cached row, so that the store's steady load is included.
             Report report = runTrial(true, rate, Math.max(expectedCount / rate, Trial.PROPAGATION_LIMIT_SECONDS));
-            if (report.countWrongAnswers() > 0 || rate < MIN_RATE) {
+            if (hasWrongAnswer(report) || rate < MIN_RATE) {
                 return new Result(0, steps, report);
             }
-            if (isComplete(report) && report.requestCount() >= confirmationRequestCount) {
+            if (isWithinCapacity(report) && report.requestCount() >= confirmationRequestCount) {
                 return new Result(Math.floor(rate * 10) / 10, steps, report);
             }
             // The steps grow, which bounds the duration of the search, but slowly after a near miss.
@@ -152,7 +152,13 @@ public final class GoodputSearch {
         return count + 5 * Math.sqrt(count);
     }
 
-    private static boolean isComplete(Report report) {
-        return report.completeFraction() >= ReportBuilder.COMPLETENESS_FLOOR;
+    private static boolean isWithinCapacity(Report report) {
+        return report.completeFraction() >= ReportBuilder.COMPLETENESS_FLOOR && report.staleRowCount() == 0;
+    }
+
+    /** The search overloads the cluster, so a row of up to 30 s fails only its trial. */
+    private static boolean hasWrongAnswer(Report report) {
+        return report.countWrongAnswers() > report.staleRowCount()
+                || report.rowAgeSecondsMax() > Trial.PROPAGATION_LIMIT_SECONDS;
     }
 }

@@ -13,6 +13,7 @@ import io.trimfan.bench.generator.VersionDerivation;
 import io.trimfan.bench.history.BenchClock;
 import io.trimfan.bench.history.History;
 import io.trimfan.bench.history.Interval;
+import io.trimfan.bench.history.RolloutOutcome;
 import io.trimfan.bench.history.RolloutStep;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Workload;
@@ -30,6 +31,7 @@ import io.trimfan.registry.storage.ModelManifest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -88,10 +90,7 @@ final class RolloutRunner {
                 .collect(toSet());
         listModelIndexes().forEach(modelIndex -> {
             String model = Workload.getModelName(modelIndex);
-            List<String> partitions = IntStream.range(0, workload.partitionCount())
-                    .filter(partition -> workload.getModelIndex(partition) == modelIndex)
-                    .mapToObj(Workload::getPartitionName)
-                    .toList();
+            List<String> partitions = workload.listPartitionNames(modelIndex);
             runStep("deploy " + model, false, () -> false, request -> {
                 if (modelsWithCanary.contains(model)) {
                     rolloutAdmin.rollBack(model, null, request);
@@ -119,14 +118,20 @@ final class RolloutRunner {
         }
     }
 
-    /** Carries out an event. While the registry or store is down, repeats it for as long as {@code mayRetry} is true. */
-    void runEvent(Event.Rollout event, BooleanSupplier mayRetry) {
+    /**
+     * Carries out an event. While the registry or store is down, repeats it for as long as {@code mayRetry} is true.
+     *
+     * @return nothing for a rollback that had nothing to undo
+     */
+    Optional<RolloutOutcome> runEvent(Event.Rollout event, BooleanSupplier mayRetry) {
         String model = Workload.getModelName(event.model());
-        Deployment current = getDeployment(model);
+        RolloutStep previous = getLastStep(model);
+        Deployment current = previous.deployment();
+        double backfillSeconds = 0;
         switch (event) {
             case Event.Canary canary -> {
                 rollBack(model, current.stableVersion(), mayRetry);
-                startCanary(canary, current.stableVersion(), mayRetry);
+                backfillSeconds = startCanary(canary, current.stableVersion(), mayRetry);
             }
             case Event.Promote _ ->
                 runStep("promote " + model, false, mayRetry, request -> rolloutAdmin.promoteCanary(model, request));
@@ -139,19 +144,27 @@ final class RolloutRunner {
                         mayRetry);
             }
         }
+        RolloutStep step = getLastStep(model);
+        return step.equals(previous)
+                ? Optional.empty()
+                : Optional.of(new RolloutOutcome(event, step, backfillSeconds, null));
     }
 
-    private void startCanary(Event.Canary canary, String stableVersion, BooleanSupplier mayRetry) {
+    /** Returns the seconds that the backfill of new features took. */
+    private double startCanary(Event.Canary canary, String stableVersion, BooleanSupplier mayRetry) {
         String model = Workload.getModelName(canary.model());
         String version =
                 String.valueOf(lastVersionByModel.compute(model, (_, last) -> requireNonNullElse(last, 1) + 1));
         VersionDerivation derivation = new VersionDerivation(version, stableVersion, canary);
         List<GeneratedFeature> newFeatures = generator.deriveVersion(derivation);
         versions.add(derivation);
+        double backfillSeconds = 0;
         if (!newFeatures.isEmpty()) {
+            double start = BenchClock.getSeconds();
             callWithRetries(mayRetry, () -> catalogAdmin.applyCatalog(GeneratedFeature.toCatalog(newFeatures)));
             featureWriter.backfillGroup(newFeatures, mayRetry);
             BenchClock.sleepFor(BACKFILL_VISIBILITY_SECONDS);
+            backfillSeconds = BenchClock.getSeconds() - start;
         }
         callWithRetries(mayRetry, () -> publishVersion(canary.model(), version));
         // A canary has at least one leaf, even at 0 percent.
@@ -161,10 +174,11 @@ final class RolloutRunner {
                 false,
                 mayRetry,
                 request -> rolloutAdmin.startCanary(model, version, percent, request));
+        return backfillSeconds;
     }
 
     private void rollBack(String model, String targetVersion, BooleanSupplier mayRetry) {
-        Deployment current = getDeployment(model);
+        Deployment current = getLastStep(model).deployment();
         Canary canary = current.canary();
         String withdrawnVersion = canary == null ? current.stableVersion() : canary.version();
         if (withdrawnVersion.equals(targetVersion)) {
@@ -221,10 +235,9 @@ final class RolloutRunner {
         }
     }
 
-    private Deployment getDeployment(String model) {
+    private RolloutStep getLastStep(String model) {
         return getSteps().reversed().stream()
-                .map(RolloutStep::deployment)
-                .filter(deployment -> deployment.model().equals(model))
+                .filter(step -> step.deployment().model().equals(model))
                 .findFirst()
                 .orElseThrow();
     }

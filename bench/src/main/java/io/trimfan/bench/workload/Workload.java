@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One workload file, as docs/benchmarks.md describes it. All data, models and requests derive from {@code seed}.
@@ -91,6 +92,13 @@ public record Workload(
 
     public int getModelIndex(int partitionIndex) {
         return partitionIndex % models.size();
+    }
+
+    public List<String> listPartitionNames(int modelIndex) {
+        return IntStream.range(0, partitionCount)
+                .filter(partition -> getModelIndex(partition) == modelIndex)
+                .mapToObj(Workload::getPartitionName)
+                .toList();
     }
 
     /** Returns a workload with the same data, models and topology. */

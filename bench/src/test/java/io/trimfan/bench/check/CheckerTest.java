@@ -25,6 +25,7 @@ import io.trimfan.bench.history.RolloutStep;
 import io.trimfan.bench.history.RowWrite;
 import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.workload.Event;
+import io.trimfan.bench.workload.Traffic;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.column.PayloadBuilder;
@@ -69,7 +70,7 @@ class CheckerTest {
     private final RequestGenerator requests = new RequestGenerator(WORKLOAD);
     private final ModelGenerator models = new ModelGenerator(dataset);
     private final List<GeneratedFeature> addedFeatures = models.deriveVersion(CANARY);
-    private final Checker checker = createChecker();
+    private Checker checker = createChecker(WORKLOAD, List.of());
 
     private double time = 1;
     private long requestNumber = REQUEST_NUMBER;
@@ -164,7 +165,56 @@ class CheckerTest {
     }
 
     @Test
-    void catchesRowSupersededMoreThan30SecondsAgo() throws IOException {
+    void catchesRowSupersededMoreThan2SecondsAgo() throws IOException {
+        time = UPDATE_TIME + 1.9;
+        assertViolations(createResponse(LOADED, "1"));
+        assertThat(checkResponse(createResponse(LOADED, "1")).rowAges().get(Tally.Period.STEADY))
+                .isCloseTo(1.9, within(1e-6));
+        time = UPDATE_TIME + 2.1;
+        assertViolations(createResponse(LOADED, "1"), Violation.STALE_ROW);
+        assertViolations(createResponse(UPDATED, "1"));
+    }
+
+    @Test
+    void rowsMayBeOlderOnlyFromAFaultUntil30SecondsAfterIt() throws IOException {
+        checker = createChecker(WORKLOAD, List.of(new Interval("pause", -20, -15), new Interval("kill", 20, 21)));
+        for (double disturbedTime : new double[] {14.9, 20.1}) {
+            time = disturbedTime;
+            assertViolations(createResponse(LOADED, "1"));
+        }
+        for (double steadyTime : new double[] {15.1, 19.9}) {
+            time = steadyTime;
+            assertViolations(createResponse(LOADED, "1"), Violation.STALE_ROW);
+        }
+    }
+
+    @Test
+    void rowsMayBeOlderUnderOverload() throws IOException {
+        Traffic overload = WORKLOAD.traffic().withPhases(0, List.of(new Traffic.Phase(20, 1, true)));
+        checker = createChecker(WORKLOAD.withSchedule(overload, WORKLOAD.events()), List.of());
+        time = UPDATE_TIME + 5;
+        assertViolations(createResponse(LOADED, "1"));
+    }
+
+    @Test
+    void countsOnlyResultsWithAScoreAfterTheWarmUp() throws IOException {
+        time = CANARY_TIME + 1;
+        assertThat(checkResponse(createResponse(BACKFILLED, "2"))
+                        .getVersionCounts("model-0", "2")
+                        .countByTick())
+                .isEqualTo(Map.of(210, 1L));
+        assertThat(checkResponse(createResponse(UPDATED, "2"))
+                        .getVersionCounts("model-0", "2")
+                        .countByTick())
+                .isEmpty();
+        time = -0.01;
+        assertThat(checkResponse(createResponse(LOADED, "1")).countsByModelAndVersion())
+                .isEmpty();
+    }
+
+    @Test
+    void catchesRowSupersededMoreThan30SecondsAgoDespiteAFault() throws IOException {
+        checker = createChecker(WORKLOAD, List.of(new Interval("pause", 0, 100)));
         time = UPDATE_TIME + 29.9;
         assertViolations(createResponse(LOADED, "1"));
         time = UPDATE_TIME + 30.1;
@@ -296,12 +346,12 @@ class CheckerTest {
         return write < UPDATED ? 0 : write < FAILED_UPDATE ? 1 : 2;
     }
 
-    private static Checker createChecker() {
+    private static Checker createChecker(Workload workload, List<Interval> faults) {
         List<RowWrite> writes = List.of(
                 createWrite(Scope.USER, USERS, null, 0),
                 createWrite(Scope.CANDIDATE, LOADED, null, 0),
                 createWrite(Scope.CANDIDATE, UPDATED, null, UPDATE_TIME),
-                createWrite(Scope.CANDIDATE, BACKFILLED, CANARY.getGroupName(), CANARY_TIME - 2),
+                createWrite(Scope.CANDIDATE, BACKFILLED, CANARY.getGroupName(), CANARY_TIME),
                 createWrite(Scope.CANDIDATE, FAILED_UPDATE, null, NEVER));
         ChangeRequest request = ChangeRequest.of("test", "");
         Deployment initial = Deployment.of("model-0", "1", 1, request);
@@ -310,8 +360,7 @@ class CheckerTest {
                 createStep("deploy", 0, Deployment.of("model-1", "1", 1, request)),
                 createStep("canary", CANARY_TIME, initial.startCanary(new Canary("2", 50, List.of("p0-0")), request)),
                 createStep("rollback", ROLLBACK_TIME, initial));
-        return new Checker(
-                new Trial(WORKLOAD, 0, new History(writes, List.of(CANARY), steps, 1), List.of(), List.of()));
+        return new Checker(new Trial(workload, 0, new History(writes, List.of(CANARY), steps, 1), faults, List.of()));
     }
 
     private static RowWrite createWrite(Scope scope, long firstRevision, String addedGroup, double appliedAt) {

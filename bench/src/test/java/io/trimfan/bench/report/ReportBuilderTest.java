@@ -94,6 +94,7 @@ class ReportBuilderTest {
                         "/bytes/union_per_request",
                         "/bytes/required_per_request",
                         "/bytes/sent_per_request",
+                        "/bytes/loaded",
                         "/cpu_ms_per_request/feature_store",
                         "/timeline/99/second",
                         "/timeline/99/request_count",
@@ -173,6 +174,14 @@ class ReportBuilderTest {
                 new LeafInterval("p0-1", "p0", -5, -1, 2 * FIFTH_OF_LEAF_BYTES, 2 * FIFTH_OF_LEAF_BYTES, 0));
 
         assertThat(trial.buildReport().bytes().worstLeafRatio()).isEqualTo(1);
+    }
+
+    @Test
+    void worstWindowSlidesBySecondsAndLeavesOutOverload() {
+        trial.setOutcomes(15, 15.045, Kind.LATE);
+        trial.setOutcomes(24, 24.025, Kind.LATE);
+        trial.setOutcomes(90, 100, Kind.REFUSED);
+        assertThat(trial.buildReport().worstWindow()).isEqualTo(new Report.Window(15, 0.992));
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.trimfan.bench.check.Outcome;
 import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.history.History;
 import io.trimfan.bench.history.Interval;
+import io.trimfan.bench.history.RolloutOutcome;
 import io.trimfan.bench.history.RolloutStep;
 import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.monitor.Measurements;
@@ -22,6 +23,7 @@ public final class TrialFixture {
     public final Tally tally = Tally.createEmpty();
     final List<LeafInterval> leafIntervals = new ArrayList<>();
     final List<RolloutStep> steps = new ArrayList<>();
+    final List<RolloutOutcome> rollouts = new ArrayList<>();
     final List<Interval> faults = new ArrayList<>();
     final List<Interval> outages = new ArrayList<>();
     final Map<String, Double> counters = new HashMap<>();
@@ -63,7 +65,8 @@ public final class TrialFixture {
     public Report buildReport() {
         Trial trial = new Trial(workload, 0, new History(List.of(), List.of(), steps, 1), faults, outages);
         Measurements measurements = new Measurements(
-                0, counters, Map.of(), leafIntervals, Set.of(), sentBytesBySecond, responseCountBySecond, List.of());
-        return ReportBuilder.buildReport(new Observation(trial, "SQLite", 1, measurements, List.of()), tally, true);
+                0, counters, Map.of(), 0, leafIntervals, Set.of(), sentBytesBySecond, responseCountBySecond, List.of());
+        return ReportBuilder.buildReport(
+                new Observation(trial, "SQLite", 1, measurements, rollouts, List.of()), tally, true);
     }
 }

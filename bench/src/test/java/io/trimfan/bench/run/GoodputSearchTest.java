@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.bench.TestWorkloads;
 import io.trimfan.bench.check.Outcome;
+import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.check.Violation;
 import io.trimfan.bench.report.TrialFixture;
 import io.trimfan.bench.workload.Workload;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GoodputSearchTest {
@@ -54,6 +56,18 @@ class GoodputSearchTest {
         });
         assertThat(result.goodput()).isZero();
         assertThat(result.report().passed()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 47, 50", "31, 0, 0"})
+    void oldRowLimitsTheRateUnlessNoOverloadExcusesIt(double ageSeconds, double minGoodput, double maxGoodput) {
+        GoodputSearch.Result result = runSearch((schedule, trial) -> {
+            if (getRate(schedule) > 50) {
+                trial.tally.violations().put(Violation.STALE_ROW, 1L);
+                trial.tally.rowAges().put(Tally.Period.STEADY, ageSeconds);
+            }
+        });
+        assertThat(result.goodput()).isBetween(minGoodput, maxGoodput);
     }
 
     @Test
