@@ -23,4 +23,33 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- The transposition kernels are tested at each vector width. -->
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>256-bit-vectors</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED -XX:MaxVectorSize=32</argLine>
+              <includes><include>**/ResidentDecoderPropertyTest.java</include></includes>
+              <reportNameSuffix>256-bit-vectors</reportNameSuffix>
+            </configuration>
+          </execution>
+          <execution>
+            <id>128-bit-vectors</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED -XX:MaxVectorSize=16</argLine>
+              <includes><include>**/ResidentDecoderPropertyTest.java</include></includes>
+              <reportNameSuffix>128-bit-vectors</reportNameSuffix>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

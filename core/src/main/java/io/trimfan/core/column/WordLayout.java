@@ -89,6 +89,12 @@ public final class WordLayout {
         }
     }
 
+    /** Appends columns for {@link #setPackedOffset}, and returns the offset in a row of the first. */
+    public int addPackedColumns(int count) {
+        columnCount += count;
+        return (columnCount - count) * Integer.BYTES;
+    }
+
     /** Locates a non-nullable feature whose elements are contiguous from byte {@code offset} of a row. */
     public void setPackedOffset(int featureIndex, int offset) {
         offsets[featureIndex] = offset;

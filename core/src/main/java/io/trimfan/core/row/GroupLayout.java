@@ -46,7 +46,7 @@ public final class GroupLayout {
 
     /** The nullable scalars of one {@code width}, which have consecutive presence bits. */
     public record SparseSection(int width, int firstBit, int bitCount) {
-        int countValues(byte[] bytes, int groupOffset) {
+        public int countValues(byte[] bytes, int groupOffset) {
             return Bytes.countBits(bytes, groupOffset + firstBit / Byte.SIZE, bitCount);
         }
 

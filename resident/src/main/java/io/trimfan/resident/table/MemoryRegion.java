@@ -1,0 +1,72 @@
+package io.trimfan.resident.table;
+
+import static io.trimfan.core.NativeMemory.ALL;
+
+import io.trimfan.core.NativeMemory;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Zeroed native memory at a cache line. A large region is on transparent huge pages, which spare each row a TLB miss. Other
+ * threads commit those in ascending order, because a first access can take 5 ms per MB in a virtual machine.
+ */
+final class MemoryRegion {
+    static final long HUGE_PAGE_SIZE = 2 << 20;
+
+    /** Leaves the other cores to the frames of a leaf that loads a table while it serves. */
+    private static final int COMMIT_THREAD_COUNT =
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+    private static final Executor COMMIT_THREADS = Executors.newFixedThreadPool(
+            COMMIT_THREAD_COUNT,
+            Thread.ofPlatform().name("page-committer-", 0).daemon().factory());
+
+    private final MemorySegment segment;
+
+    /** The start of the mapping, which has one more huge page for alignment; or 0 if the garbage collector frees the memory. */
+    private final long mappingAddress;
+
+    private final AtomicLong nextUncommittedOffset = new AtomicLong();
+
+    MemoryRegion(long size) {
+        if (size < HUGE_PAGE_SIZE) {
+            mappingAddress = 0;
+            segment = NativeMemory.allocateAligned(size);
+            return;
+        }
+        mappingAddress = NativeAllocator.mapPages(size + HUGE_PAGE_SIZE);
+        segment = ALL.asSlice(Math.ceilDiv(mappingAddress, HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE, size);
+        NativeAllocator.advisePages(segment.address(), size, NativeAllocator.MADV_HUGEPAGE);
+        for (int thread = 0; thread < COMMIT_THREAD_COUNT; thread++) {
+            COMMIT_THREADS.execute(this::commitPages);
+        }
+    }
+
+    long getAddress() {
+        return segment.address();
+    }
+
+    long getSize() {
+        return segment.byteSize();
+    }
+
+    void freeMemory() {
+        if (mappingAddress != 0) {
+            nextUncommittedOffset.set(getSize());
+            NativeAllocator.unmapPages(mappingAddress, getSize() + HUGE_PAGE_SIZE);
+        }
+    }
+
+    /** The advice changes no content, so it is harmless just after {@link #freeMemory}. */
+    private void commitPages() {
+        // One call per page, because a call blocks every mmap of the process.
+        for (long offset; (offset = nextUncommittedOffset.getAndAdd(HUGE_PAGE_SIZE)) < getSize(); ) {
+            NativeAllocator.advisePages(
+                    getAddress() + offset,
+                    Math.min(HUGE_PAGE_SIZE, getSize() - offset),
+                    NativeAllocator.MADV_POPULATE_WRITE);
+        }
+    }
+}

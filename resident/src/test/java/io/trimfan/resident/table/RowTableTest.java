@@ -1,0 +1,300 @@
+package io.trimfan.resident.table;
+
+import static io.trimfan.resident.table.FrameAssertions.assertFrameIsRefused;
+import static io.trimfan.resident.table.FrameAssertions.assertFrameMatches;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.PayloadBuilder;
+import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
+import io.trimfan.core.value.FeatureValue;
+import io.trimfan.resident.RowBlock;
+import io.trimfan.resident.RowCopies;
+import io.trimfan.resident.warmup.SampleRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RowTableTest {
+    private static final Feature FIXED = Feature.of("fixed", Scope.CANDIDATE, ValueType.INT8);
+    private static final Feature SPARSE =
+            Feature.of("sparse", Scope.CANDIDATE, ValueType.FLOAT32).asNullable();
+    private static final Feature LIST =
+            Feature.of("list", Scope.CANDIDATE, ValueType.INT64).asList().withGroup("lists");
+    private static final Signature FEATURES = Signature.of(List.of(FIXED, SPARSE, LIST));
+    private static final int LIMIT_BYTES = 64 << 20;
+
+    private final TableMemory memory = new TableMemory(LIMIT_BYTES);
+    private final RowTable table = createTable(FEATURES, 100);
+    private final List<RowTable> tables = List.of(table);
+    private final ResidentDecoder decoder = new ResidentDecoder(memory);
+
+    @AfterEach
+    void closeTable() {
+        table.close();
+        assertThat(table.getByteSize()).isZero();
+        assertThat(memory.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void refusesRowsOtherThanTheNamedOnes() {
+        SampleRow first = createRow(0, 0, 1, 2);
+        SampleRow second = createRow(1, 5, 7, 2);
+        assertFrameIsRefused(decoder, FEATURES, tables, List.of(first));
+        writeRows(table, first, second);
+
+        assertFrameMatches(decoder, FEATURES, tables, List.of(first, second, first));
+        for (SampleRow other : List.of(
+                createRow(1, 5, 8, 2),
+                createRow(1, 6, 7, 2),
+                second.withOrdinal(0),
+                createRow(2, 0, 0, 0),
+                second.withOrdinal(Integer.MAX_VALUE))) {
+            assertFrameIsRefused(decoder, FEATURES, tables, List.of(first, other));
+        }
+    }
+
+    @Test
+    void refusesRowThatLacksSuppliedFeature() {
+        SampleRow row = createRow(0, 1, 1, 2);
+        Signature subset = Signature.of(List.of(FIXED, LIST));
+        writeRows(table, row);
+        assertFrameMatches(decoder, FEATURES, tables, List.of(row));
+
+        table.writeRows(SampleRow.buildBlock(subset, List.of(row)));
+        assertFrameIsRefused(decoder, FEATURES, tables, List.of(row));
+        assertFrameMatches(decoder, subset, tables, List.of(row));
+
+        table.writeRows(SampleRow.buildBlock(Signature.of(List.of()), List.of(row)));
+        assertFrameIsRefused(decoder, subset, tables, List.of(row));
+    }
+
+    @Test
+    void requiresEqualKeysInEveryTable() {
+        SampleRow row = createRow(0, 1, 1, 2);
+        writeRows(table, row);
+        try (RowTable first = createTable(Signature.of(List.of(SPARSE)), 1)) {
+            writeRows(first, row);
+            assertFrameMatches(decoder, FEATURES, List.of(first, table), List.of(row));
+            assertFrameIsRefused(decoder, FEATURES, List.of(first), List.of(row));
+
+            for (SampleRow other : List.of(createRow(0, 1, 2, 2), createRow(0, 2, 1, 2))) {
+                writeRows(table, other);
+                assertFrameIsRefused(decoder, FEATURES, List.of(first, table), List.of(row));
+            }
+        }
+    }
+
+    @Test
+    void copiesOnlyTheSourceRevision() {
+        SampleRow small = createRow(0, 1, 1, 2);
+        SampleRow large = createRow(1, 2, 1, 5000);
+        SampleRow replaced = createRow(4, 3, 1, 5000);
+        writeRows(table, small, large, replaced);
+
+        table.copyRows(new RowCopies(
+                4,
+                new int[] {4, 2, 3, 5},
+                new long[] {1, 1, 2, 1},
+                new long[] {2, 2, 2, 2},
+                new int[] {0, 0, 1, -7},
+                new long[] {9, 1, 1, 1}));
+        writeRows(table, createRow(1, 9, 9, 5000));
+
+        SampleRow smallCopy = new SampleRow(2, 1, 2, small.values());
+        assertFrameMatches(
+                decoder, FEATURES, tables, List.of(smallCopy, new SampleRow(3, 2, 2, large.values()), small));
+        for (SampleRow absent : List.of(replaced, smallCopy.withOrdinal(4), smallCopy.withOrdinal(5))) {
+            assertFrameIsRefused(decoder, FEATURES, tables, List.of(absent));
+        }
+    }
+
+    @Test
+    void lastOfEqualOrdinalsStays() {
+        SampleRow last = createRow(0, 2, 2, 900);
+        writeRows(table, createRow(0, 1, 1, 800), last);
+
+        assertFrameMatches(decoder, FEATURES, tables, List.of(last));
+    }
+
+    @Test
+    void malformedBlockChangesNothing() {
+        SampleRow row = createRow(0, 1, 1, 2);
+        writeRows(table, row);
+        RowBlock block = SampleRow.buildBlock(FEATURES, List.of(createRow(0, 2, 2, 2), createRow(1, 3, 3, 2)));
+        int size = block.valueSize();
+
+        for (int[] counts : new int[][] {{2, size - 1}, {2, size + 1}, {2, -1}, {1, size}, {3, size}, {-1, 0}}) {
+            assertFails(
+                    Code.INVALID_ARGUMENT,
+                    () -> table.writeRows(new RowBlock(
+                            FEATURES,
+                            counts[0],
+                            block.ordinals(),
+                            block.ids(),
+                            block.revisions(),
+                            block.values(),
+                            counts[1])));
+        }
+        assertFails(Code.INVALID_ARGUMENT, () -> writeRows(table, createRow(0, 2, 2, 2), createRow(100, 3, 3, 2)));
+        assertFails(
+                Code.INVALID_ARGUMENT,
+                () -> table.writeRows(SampleRow.buildBlock(Signature.of(List.of(FIXED.asNullable())), List.of(row))));
+        assertFrameMatches(decoder, FEATURES, tables, List.of(row));
+    }
+
+    @Test
+    void exceedingTheLimitChangesNothing() {
+        SampleRow row = createRow(0, 1, 1, 2);
+        writeRows(table, row);
+        long usedBytes = memory.getUsedBytes();
+
+        assertThatThrownBy(() -> table.reserveOrdinals(LIMIT_BYTES))
+                .hasMessageContaining("use %d of their limit of %d", usedBytes, LIMIT_BYTES);
+        assertFails(Code.RESOURCE_EXHAUSTED, () -> createTable(FEATURES, LIMIT_BYTES));
+        memory.acquireBytes(LIMIT_BYTES - usedBytes - 100);
+        assertFails(Code.RESOURCE_EXHAUSTED, () -> writeRows(table, createRow(0, 2, 2, 5000)));
+        memory.releaseBytes(LIMIT_BYTES - usedBytes - 100);
+
+        assertThat(memory.getUsedBytes()).isEqualTo(usedBytes);
+        assertFrameMatches(decoder, FEATURES, tables, List.of(row));
+    }
+
+    @Test
+    void growthKeepsRowsAndFollowsTheirSize() {
+        List<SampleRow> rows = new ArrayList<>();
+        for (int ordinal = 1; ordinal < 200_000; ordinal += 1 + ordinal / 7) {
+            table.reserveOrdinals(ordinal + 1);
+            rows.add(createRow(ordinal, ordinal, 1, ordinal == 1 ? 0 : 18));
+            writeRows(table, rows.getLast());
+        }
+
+        assertFrameMatches(decoder, FEATURES, tables, rows);
+        assertThat(table.getDirectory().getStride(1)).isEqualTo(64);
+        assertThat(table.getDirectory().getTypicalStride()).isEqualTo(192);
+        assertThat(table.getByteSize()).isLessThan(200_000 * 192 * 11 / 10);
+    }
+
+    @Test
+    void memoryStaysLevelUnderChurn() {
+        writeRows(table, createRow(0, 0, 0, 0));
+        long initialSize = table.getByteSize();
+        for (int revision = 1; revision <= 50; revision++) {
+            writeRows(table, createRow(0, 0, revision, revision == 50 ? 0 : revision * 100));
+            assertThat(table.getByteSize()).isLessThan(initialSize + revision * 800L + 200);
+        }
+        assertThat(table.getByteSize()).isEqualTo(initialSize);
+    }
+
+    @Test
+    void writeAndCloseWaitForTheFrameInProgress() {
+        SampleRow row = createRow(0, 1, 1, 3000);
+        byte[] expected = PayloadBuilder.buildPayload(FEATURES, List.of(row.values()));
+        for (Runnable change : List.<Runnable>of(() -> writeRows(table, createRow(0, 2, 2, 3000)), table::close)) {
+            writeRows(table, createRow(1, 9, 9, 0), row);
+            Thread writer = Thread.ofPlatform().unstarted(change);
+            var scored = decoder.decodePayload(
+                    FEATURES, tables, SampleRow.buildPayload(FEATURES, List.of(row)), 1, batch -> {
+                        writer.start();
+                        while (writer.isAlive() && writer.getState() != Thread.State.TIMED_WAITING) {
+                            LockSupport.parkNanos(100_000);
+                        }
+                        assertFrameIsRefused(new ResidentDecoder(memory), FEATURES, tables, List.of(row));
+                        assertThat(writer.isAlive()).isTrue();
+                        assertThat(TileReader.rebuildPayload(batch, 64)).isEqualTo(expected);
+                        return new float[1];
+                    });
+            assertThat(scored).isNotNull();
+            Uninterruptibles.joinUninterruptibly(writer);
+        }
+        assertFails(Code.FAILED_PRECONDITION, () -> writeRows(table, row));
+    }
+
+    @Test
+    void failedScorerDoesNotBlockWriter() {
+        SampleRow row = createRow(0, 1, 1, 2);
+        writeRows(table, row);
+        assertThatThrownBy(() -> decoder.decodePayload(
+                        FEATURES, tables, SampleRow.buildPayload(FEATURES, List.of(row)), 1, _ -> {
+                            throw new IllegalStateException("expected failure");
+                        }))
+                .hasMessage("expected failure");
+
+        writeRows(table, row);
+        assertFrameMatches(decoder, FEATURES, tables, List.of(row));
+    }
+
+    @Test
+    void concurrentWriterNeverChangesVerifiedRows() throws Exception {
+        List<List<SampleRow>> generations = IntStream.range(0, 3)
+                .mapToObj(revision -> IntStream.range(0, 8)
+                        .mapToObj(ordinal -> createRow(ordinal, ordinal, revision, ordinal == revision ? 700 : ordinal))
+                        .toList())
+                .toList();
+        List<RowBlock> blocks = generations.stream()
+                .map(rows -> SampleRow.buildBlock(FEATURES, rows))
+                .toList();
+        AtomicBoolean finished = new AtomicBoolean();
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(
+                () -> {
+                    for (int index = 0; !finished.get(); index++) {
+                        table.writeRows(blocks.get(index % blocks.size()));
+                        LockSupport.parkNanos(index % 7 * 10_000L);
+                    }
+                },
+                task -> Thread.ofPlatform().start(task));
+        try {
+            for (int matchCount = 0, frame = 0; matchCount < 300 && !writer.isDone(); frame++) {
+                if (FrameAssertions.decodeAndCompare(decoder, FEATURES, tables, generations.get(frame % 3))) {
+                    matchCount++;
+                }
+            }
+        } finally {
+            finished.set(true);
+            writer.get();
+        }
+    }
+
+    private RowTable createTable(Signature features, int ordinalCount) {
+        RowTable created = new RowTable(features, memory);
+        created.reserveOrdinals(ordinalCount);
+        return created;
+    }
+
+    private static SampleRow createRow(int ordinal, long id, long revision, int listLength) {
+        long seed = 31 * id + revision;
+        Map<String, FeatureValue> values = new RandomValues(seed, 0.5).generateValues(List.of(FIXED, SPARSE));
+        values.put(
+                LIST.name(),
+                FeatureValue.ofLongs(
+                        LIST, new SplittableRandom(seed).longs(listLength).toArray()));
+        return new SampleRow(ordinal, id, revision, values);
+    }
+
+    private static void writeRows(RowTable target, SampleRow... rows) {
+        target.writeRows(SampleRow.buildBlock(target.getFeatures(), List.of(rows)));
+    }
+
+    private static void assertFails(Code code, ThrowingCallable call) {
+        assertThatExceptionOfType(TrimfanException.class)
+                .isThrownBy(call)
+                .extracting(TrimfanException::getCode)
+                .isEqualTo(code);
+    }
+}
