@@ -107,7 +107,7 @@ class NodeRegistrationTest {
         RegistryClient publisher = REGISTRY.connectClient();
         publisher.registerPublisher(new PublisherRecord("pub0", "127.0.0.1:9"));
 
-        admin.addPartitions(List.of("p1"));
+        admin.addPartitions(List.of("added"));
 
         await().until(() -> state.get().publishers().equals(List.of("127.0.0.1:9")));
         publisher.close();

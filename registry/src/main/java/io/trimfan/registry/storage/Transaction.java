@@ -190,8 +190,8 @@ public final class Transaction extends RecordReader {
         if (operations.isEmpty()) {
             return isCurrent();
         }
+        initializeCluster(znodes);
         if (startVersion == UNINITIALIZED) {
-            initializeCluster(znodes);
             return false;
         }
         ByteArrayDataOutput ids = ByteStreams.newDataOutput();
