@@ -314,6 +314,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <reportsDirectory>${project.basedir}/target/surefire-reports</reportsDirectory>
         </configuration>
       </plugin>
       <plugin>

@@ -59,10 +59,6 @@
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The tests mostly wait for their servers. -->
-          <forkCount>0.25C</forkCount>
-        </configuration>
         <executions>
           <execution>
             <!-- The default execution uses redis-server. -->

@@ -9,11 +9,6 @@
   <artifactId>trimfan-system-test</artifactId>
   <description>Tests across modules: architecture, simulation and real processes.</description>
 
-  <properties>
-    <system-test.forks>1</system-test.forks>
-    <forkCount>${system-test.forks}</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.trimfan</groupId>
@@ -47,4 +42,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The long classes with clusters start first, and the short simulations fill the forks at the end. -->
+          <runOrder>alphabetical</runOrder>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -84,7 +84,7 @@ class JvmOptionsTest {
                         "-XX:-TieredCompilation",
                         "-Xlog:deoptimization=debug",
                         "-cp",
-                        "target/test-classes",
+                        System.getProperty("java.class.path"),
                         LateBranchProgram.class.getName())
                 .redirectErrorStream(true)
                 .start();

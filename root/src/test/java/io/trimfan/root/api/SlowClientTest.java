@@ -36,6 +36,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +45,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterEach;
@@ -216,12 +219,13 @@ class SlowClientTest extends AbstractApiTest {
     @Test
     @ExpectedToFail("K100: the kernel reports only when a connection's latest data arrived")
     void timeInTheSocketCountsAlthoughAnotherRequestHasJustArrived() throws IOException {
+        byte[] request = (formatHeaders("/v1/score", JSON_REQUEST.length()) + JSON_REQUEST).getBytes(UTF_8);
         Stopwatch secondRequestAge = Stopwatch.createUnstarted();
         sendBehindBlockedEventLoop(output -> {
             secondRequestAge.start();
-            output.write((formatHeaders("/v1/score", JSON_REQUEST.length()) + JSON_REQUEST).getBytes(UTF_8));
+            output.write(request);
             // A loaded kernel may deliver the data after the write has returned.
-            Uninterruptibles.sleepUninterruptibly(BLOCK_DURATION.dividedBy(3));
+            await().atMost(TIMEOUT).until(() -> hasServerSocketWithUnreadBytes(2 * request.length));
         });
 
         // A late event loop adds to the wait of both requests, so the bound is relative to the second.
@@ -269,6 +273,19 @@ class SlowClientTest extends AbstractApiTest {
             resumed.complete(null);
         }
         await().atMost(TIMEOUT).until(() -> !api.service.socketWaitNanos.isEmpty());
+    }
+
+    private boolean hasServerSocketWithUnreadBytes(int byteCount) throws IOException {
+        // The columns are the local address, the remote address, the state, and the send and receive queues' sizes.
+        Pattern row = Pattern.compile(":%04X \\S+ 01 \\w+:%08X ".formatted(api.server.getPort(), byteCount));
+        try (DirectoryStream<Path> tables = Files.newDirectoryStream(Path.of("/proc/net"), "{tcp,tcp6}")) {
+            for (Path table : tables) {
+                if (row.matcher(Files.readString(table)).find()) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private double sumMetric(String name) {

@@ -657,6 +657,10 @@ class ValkeyStandaloneSafetyTest extends ValkeySafetyFixture {
         replica.addArguments("--replicaof no one");
         replica.startProcess();
         assertThat(replica.runCommand("EXISTS trimfan:candidate:1")).isEqualTo(":1");
+        // Without the inherited list, the write would succeed for another reason.
+        assertThat(replica.runCommand("HEXISTS %s 127.0.0.1:%d"
+                        .formatted(new String(ValkeyKeys.REPLICAS, US_ASCII), replica.getPort())))
+                .isEqualTo(":1");
         reopenStore(replica.getUri());
 
         assertThat(startWrite(2)).succeedsWithin(ValkeyServer.TIMEOUT);
