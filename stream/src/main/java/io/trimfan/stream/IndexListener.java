@@ -11,10 +11,12 @@ public interface IndexListener {
     void onEntries(IndexBlock block);
 
     /**
-     * The entries so far are exactly the current rows of one batch, which the publisher has also begun to send to the leaves.
+     * The entries so far are the current rows of one batch, which the publisher has also begun to send to the leaves. They may lack
+     * a row that has changed since.
      *
      * @param provenNanos for each of the store's shards, a time by the subscriber's clock. Each of the shard's rows was the
-     *     store's current one at that time or later, apart from expiry. It is never derived from a message's arrival.
+     *     store's current one at that time or later, apart from expiry. It is never derived from a message's arrival. It may be
+     *     earlier than the previous batch's: after a failover, a batch may bring back older rows.
      */
     void onBatchEnd(long[] provenNanos);
 }

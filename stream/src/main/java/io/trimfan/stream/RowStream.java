@@ -22,7 +22,10 @@ public interface RowStream {
         /** Later rows have at most {@code features}, which must be among the current ones. No row is sent again for this. */
         void narrowFeatures(Signature features);
 
-        /** A paused subscription gets no rows. When it resumes, it gets each ordinal that has changed meanwhile once. */
+        /**
+         * A paused subscription gets no rows beyond those in flight. When it resumes, it gets each ordinal that has changed
+         * meanwhile once.
+         */
         void setPaused(boolean paused);
     }
 

@@ -1,0 +1,83 @@
+package io.trimfan.stream;
+
+import io.trimfan.stream.subscriber.StreamConsumer;
+import io.trimfan.stream.subscriber.SubscriberState;
+import io.trimfan.stream.wire.FrameKind;
+import io.trimfan.stream.wire.History;
+import io.trimfan.stream.wire.IndexCodec;
+import io.trimfan.stream.wire.Progress;
+import io.trimfan.stream.wire.ShapeCodec;
+import io.trimfan.stream.wire.SubscriptionRequest;
+import io.trimfan.stream.wire.WireReader;
+import io.trimfan.transport.ProtocolException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** A root's subscription. */
+final class IndexConsumer implements StreamConsumer {
+    /*
+     * After the load, a pass reaches the listener whole or not at all. An entry also displaces its entity's previous ordinal. If
+     * the pass ended before that ordinal, the repair of a fork would not restore it.
+     */
+    private final IndexListener listener;
+    private final SubscriberState state = new SubscriberState();
+    private final ShapeCodec.Decoder shapes = new ShapeCodec.Decoder();
+    private final Queue<IndexCodec.Entries> heldEntries = new ArrayDeque<>();
+    private int ordinalCount;
+    private boolean loaded;
+    private boolean closed;
+
+    IndexConsumer(IndexListener listener) {
+        this.listener = listener;
+    }
+
+    /** Ends the calls of the listener, also from within one. */
+    void close() {
+        closed = true;
+    }
+
+    @Override
+    public SubscriptionRequest startConnection(History history) {
+        heldEntries.clear();
+        shapes.startConnection();
+        state.adoptHistory(history);
+        return state.createRequest(SubscriptionRequest.Content.INDEX, SubscriptionRequest.NO_FEATURES, false);
+    }
+
+    @Override
+    public void onFrame(FrameKind kind, WireReader reader, int frameLength, long clockOffsetNanos) {
+        switch (kind) {
+            case SHAPE -> shapes.readDefinition(reader);
+            case INDEX_ENTRIES -> heldEntries.add(IndexCodec.readEntries(reader, shapes, clockOffsetNanos));
+            default -> throw new ProtocolException("unexpected stream frame %s for an index", kind);
+        }
+    }
+
+    @Override
+    public void onProgress(Progress progress) {
+        if (progress.position().baseBatch() > 0 && !progress.position().isBetweenPasses()) {
+            return;
+        }
+        while (!heldEntries.isEmpty() && !closed) {
+            deliverEntries(heldEntries.remove());
+        }
+        state.setPosition(progress.position());
+        loaded |= progress.caughtUp();
+        if (progress.endsBatch() && loaded && !closed) {
+            listener.onBatchEnd(progress.provenNanos());
+        }
+    }
+
+    private void deliverEntries(IndexCodec.Entries entries) {
+        if (entries.header().ordinalCount() > ordinalCount) {
+            ordinalCount = entries.header().ordinalCount();
+            listener.onOrdinalCount(ordinalCount);
+        }
+        if (!closed) {
+            listener.onEntries(entries.block());
+        }
+        for (int ordinal : entries.block().ordinals()) {
+            state.recordEntry(ordinal, entries.header().lastBatch());
+        }
+    }
+}

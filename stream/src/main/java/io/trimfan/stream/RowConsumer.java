@@ -1,0 +1,103 @@
+package io.trimfan.stream;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.resident.RowBlock;
+import io.trimfan.resident.RowCopies;
+import io.trimfan.stream.subscriber.StreamConsumer;
+import io.trimfan.stream.subscriber.SubscriberState;
+import io.trimfan.stream.wire.BlockHeader;
+import io.trimfan.stream.wire.EntryReader;
+import io.trimfan.stream.wire.FrameKind;
+import io.trimfan.stream.wire.History;
+import io.trimfan.stream.wire.Progress;
+import io.trimfan.stream.wire.RowCodec;
+import io.trimfan.stream.wire.SubscriptionRequest;
+import io.trimfan.stream.wire.WireReader;
+import io.trimfan.transport.ProtocolException;
+
+/** The subscription of one of a leaf's tables. */
+final class RowConsumer implements StreamConsumer {
+    private final RowListener listener;
+    private final SubscriberState state = new SubscriberState();
+    private RowCodec.Decoder decoder;
+    private int ordinalCount;
+    private boolean paused;
+    private boolean closed;
+
+    RowConsumer(Signature features, RowListener listener) {
+        decoder = new RowCodec.Decoder(features);
+        this.listener = listener;
+    }
+
+    Signature getFeatures() {
+        return decoder.getFeatures();
+    }
+
+    /** The caller then starts a new connection. */
+    void setFeatures(Signature features) {
+        decoder = new RowCodec.Decoder(features);
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    void setPaused(boolean isPaused) {
+        paused = isPaused;
+    }
+
+    /** Ends the calls of the listener, also from within one. */
+    void close() {
+        closed = true;
+    }
+
+    @Override
+    public SubscriptionRequest startConnection(History history) {
+        state.adoptHistory(history);
+        return state.createRequest(SubscriptionRequest.Content.ROWS, decoder.getFeatures(), paused);
+    }
+
+    @Override
+    public void onFrame(FrameKind kind, WireReader reader, int frameLength, long clockOffsetNanos) {
+        switch (kind) {
+            case ROWS -> {
+                EntryReader entries = new EntryReader(reader);
+                RowBlock block = decoder.readRows(entries, reader);
+                deliverBlock(entries.getHeader(), frameLength, block.ordinals(), () -> listener.onRows(block));
+            }
+            case COPIES -> {
+                EntryReader entries = new EntryReader(reader);
+                RowCopies copies = decoder.readCopies(entries, reader);
+                deliverBlock(entries.getHeader(), frameLength, copies.ordinals(), () -> listener.onCopies(copies));
+            }
+            case BACKLOG -> {
+                if (paused) {
+                    listener.onBacklog(reader.readVarint());
+                }
+            }
+            default -> throw new ProtocolException("unexpected stream frame %s for a table", kind);
+        }
+    }
+
+    @Override
+    public void onProgress(Progress progress) {
+        state.setPosition(progress.position());
+        if (progress.caughtUp()) {
+            listener.onBatchEnd();
+        }
+    }
+
+    private void deliverBlock(BlockHeader header, int frameLength, int[] ordinals, Runnable delivery) {
+        listener.onBytes(frameLength);
+        if (header.ordinalCount() > ordinalCount && !closed) {
+            ordinalCount = header.ordinalCount();
+            listener.onOrdinalCount(ordinalCount);
+        }
+        if (!closed) {
+            delivery.run();
+        }
+        for (int index = 0; index < header.entryCount(); index++) {
+            state.recordEntry(ordinals[index], header.lastBatch());
+        }
+    }
+}

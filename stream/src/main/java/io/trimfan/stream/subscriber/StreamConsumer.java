@@ -1,0 +1,19 @@
+package io.trimfan.stream.subscriber;
+
+import io.trimfan.stream.wire.FrameKind;
+import io.trimfan.stream.wire.History;
+import io.trimfan.stream.wire.Progress;
+import io.trimfan.stream.wire.SubscriptionRequest;
+import io.trimfan.stream.wire.WireReader;
+
+/** Decodes and applies one kind of subscription. */
+public interface StreamConsumer {
+    /** Begins a connection to a publisher that has {@code history}. */
+    SubscriptionRequest startConnection(History history);
+
+    /** {@code clockOffsetNanos} converts the publisher's times. */
+    void onFrame(FrameKind kind, WireReader reader, int frameLength, long clockOffsetNanos);
+
+    /** The proofs are by the subscriber's clock. */
+    void onProgress(Progress progress);
+}

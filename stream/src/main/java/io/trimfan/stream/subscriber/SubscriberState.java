@@ -1,0 +1,62 @@
+package io.trimfan.stream.subscriber;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.stream.wire.History;
+import io.trimfan.stream.wire.Position;
+import io.trimfan.stream.wire.SubscriptionRequest;
+import java.util.BitSet;
+
+/**
+ * What a subscriber has received, which lets it continue at any publisher. After a fork, only the subscriber knows which ordinals
+ * the void batches changed.
+ */
+public final class SubscriberState {
+    private final BatchIndex batches = new BatchIndex();
+    private final BitSet forkedOrdinals = new BitSet();
+    private History history = History.EMPTY;
+    private Position position = Position.ofBatch(0);
+
+    public History getHistory() {
+        return history;
+    }
+
+    public Position getPosition() {
+        return position;
+    }
+
+    public void setPosition(Position newPosition) {
+        position = newPosition;
+    }
+
+    /** Returns the live index, which has an upper bound on each ordinal's batch. */
+    public BatchIndex getBatches() {
+        return batches;
+    }
+
+    /** Returns the live set of ordinals that a publisher must send again. */
+    public BitSet getForkedOrdinals() {
+        return forkedOrdinals;
+    }
+
+    public void recordEntry(int ordinal, int batch) {
+        batches.setBatch(ordinal, batch);
+        forkedOrdinals.clear(ordinal);
+    }
+
+    /** Voids the batches that {@code newHistory} does not include. */
+    public void adoptHistory(History newHistory) {
+        int lastCommonBatch = history.findLastCommonBatch(newHistory);
+        for (int ordinal = batches.findNextChange(0, lastCommonBatch);
+                ordinal != BatchIndex.NONE;
+                ordinal = batches.findNextChange(ordinal + 1, lastCommonBatch)) {
+            forkedOrdinals.set(ordinal);
+        }
+        position = position.truncateAfter(lastCommonBatch);
+        history = newHistory;
+    }
+
+    public SubscriptionRequest createRequest(SubscriptionRequest.Content content, Signature features, boolean paused) {
+        return new SubscriptionRequest(
+                content, features, paused, history.selectLatest().id(), position, forkedOrdinals);
+    }
+}

@@ -1,0 +1,66 @@
+package io.trimfan.stream.wire;
+
+import io.trimfan.transport.Message;
+import io.trimfan.transport.ProtocolException;
+
+/** The kinds of {@link Message.StreamFrame}. The codes are part of the wire format. */
+public enum FrameKind {
+    /** {@link Handshake.Hello}, the subscriber's first frame. */
+    HELLO(1),
+    /** {@link Handshake.Welcome}. */
+    WELCOME(2),
+    /** The reason for which the publisher closes the connection, as JSON. */
+    REFUSAL(3),
+    /** {@link PublisherStatus}, after the welcome and after each change. */
+    STATUS(4),
+    /** The subscriber's clock. */
+    PING(5),
+    /** The time of a ping, and the publisher's clock. */
+    PONG(6),
+    /** {@link SubscriptionRequest}, at most once per connection. */
+    SUBSCRIBE(7),
+    /** 1 to pause a subscription, or 0 to resume it. */
+    PAUSE(8),
+    /** The number of bytes of the subscription's frames that have been consumed since the last acknowledgement. */
+    ACKNOWLEDGEMENT(9),
+    /** {@link Progress}. */
+    PROGRESS(10),
+    /** The estimated bytes that a paused subscription lacks. */
+    BACKLOG(11),
+    /** See {@link ShapeCodec}. */
+    SHAPE(12),
+    /** See {@link IndexCodec}. */
+    INDEX_ENTRIES(13),
+    /** See {@link RowCodec}. */
+    ROWS(14),
+    /** See {@link RowCodec}. */
+    COPIES(15),
+    /** Full rows for a standby. The publisher defines their format. */
+    REPLICA_ENTRIES(16);
+
+    private static final FrameKind[] KINDS = values();
+
+    private final int code;
+
+    FrameKind(int code) {
+        this.code = code;
+    }
+
+    public int getCode() {
+        return code;
+    }
+
+    public static FrameKind of(Message message) {
+        if (!(message instanceof Message.StreamFrame frame)) {
+            throw new ProtocolException(
+                    "expected a frame of a publisher's stream, but got %s",
+                    message.getClass().getSimpleName());
+        }
+        for (FrameKind kind : KINDS) {
+            if (kind.code == frame.kind()) {
+                return kind;
+            }
+        }
+        throw new ProtocolException("stream frame kind %d is unknown", frame.kind());
+    }
+}

@@ -1,0 +1,33 @@
+package io.trimfan.stream.wire;
+
+/**
+ * How far a subscriber is. A <em>pass</em> visits the ordinals in order, and sends those that changed after {@code baseBatch}.
+ *
+ * @param baseBatch the subscriber has every change up to this batch
+ * @param passBatch it has the changes up to this batch for the ordinals below {@code nextOrdinal}
+ */
+public record Position(int baseBatch, int passBatch, int nextOrdinal) {
+    public static Position ofBatch(int batch) {
+        return new Position(batch, batch, 0);
+    }
+
+    public boolean isBetweenPasses() {
+        return baseBatch == passBatch;
+    }
+
+    /** Returns what remains true if the batches after {@code lastBatch} are void. */
+    public Position truncateAfter(int lastBatch) {
+        return lastBatch <= baseBatch
+                ? ofBatch(lastBatch)
+                : new Position(baseBatch, Math.min(passBatch, lastBatch), nextOrdinal);
+    }
+
+    void writeTo(WireWriter writer) {
+        writer.writeVarint(baseBatch).writeVarint(passBatch - baseBatch).writeVarint(nextOrdinal);
+    }
+
+    static Position readFrom(WireReader reader) {
+        int baseBatch = reader.readInt();
+        return new Position(baseBatch, baseBatch + reader.readIndex(Integer.MAX_VALUE - baseBatch), reader.readInt());
+    }
+}

@@ -1,0 +1,8 @@
+package io.trimfan.stream.wire;
+
+/**
+ * @param instanceId identifies one run of one publisher
+ * @param active whether it follows the store, and not another publisher
+ * @param ready whether it has a whole table to serve
+ */
+public record PublisherStatus(long instanceId, boolean active, boolean ready, History history) {}

@@ -1,0 +1,43 @@
+package io.trimfan.stream.wire;
+
+import io.trimfan.core.catalog.Signature;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Starts or continues a subscription.
+ *
+ * @param features is empty unless {@code content} is {@code ROWS}
+ * @param epochId the epoch that {@code position} refers to. The publisher closes the connection when it has another.
+ * @param forkedOrdinals the ordinals whose content came from batches that this epoch does not include
+ */
+public record SubscriptionRequest(
+        Content content, Signature features, boolean paused, long epochId, Position position, BitSet forkedOrdinals) {
+    public static final Signature NO_FEATURES = Signature.of(List.of());
+
+    /** The names are part of the wire format. */
+    public enum Content {
+        /** For a root. */
+        INDEX,
+        /** For a leaf's table. */
+        ROWS,
+        /** For another publisher. */
+        REPLICA
+    }
+
+    public void writeTo(WireWriter writer) {
+        writer.writeJson(content).writeJson(features).writeBoolean(paused).writeSigned(epochId);
+        position.writeTo(writer);
+        writer.writeBitSet(forkedOrdinals);
+    }
+
+    public static SubscriptionRequest readFrom(WireReader reader) {
+        return new SubscriptionRequest(
+                reader.readJson(Content.class),
+                reader.readJson(Signature.class),
+                reader.readBoolean(),
+                reader.readSigned(),
+                Position.readFrom(reader),
+                reader.readBitSet());
+    }
+}
