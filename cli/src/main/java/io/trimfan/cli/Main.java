@@ -8,6 +8,7 @@ import io.trimfan.cli.credentials.CredentialsCommand;
 import io.trimfan.cli.features.FeaturesCommand;
 import io.trimfan.cli.model.ModelCommand;
 import io.trimfan.cli.node.LeafCommand;
+import io.trimfan.cli.node.PublisherCommand;
 import io.trimfan.cli.node.RootCommand;
 import io.trimfan.cli.registry.AdminCommand;
 import io.trimfan.cli.registry.RegistryCommand;
@@ -50,6 +51,7 @@ public final class Main {
         // Nodes
         RootCommand.class,
         LeafCommand.class,
+        PublisherCommand.class,
         RegistryCommand.class,
         StoreCommand.class,
         CredentialsCommand.class,
@@ -58,7 +60,7 @@ public final class Main {
         BenchCommand.class,
     };
 
-    private static final Set<String> NODE_COMMANDS = Set.of("root", "leaf", "registry", "store");
+    private static final Set<String> NODE_COMMANDS = Set.of("root", "leaf", "publisher", "registry", "store");
 
     @Option(
             names = {"-h", "--help"},

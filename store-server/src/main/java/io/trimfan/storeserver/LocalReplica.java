@@ -95,6 +95,11 @@ final class LocalReplica implements ShardReplica {
     }
 
     @Override
+    public long[] listIds(Scope scope, @Nullable Long lastId) {
+        return readWithProof((reader, _) -> reader.listIds(scope, lastId));
+    }
+
+    @Override
     public ChangePage readChanges(long afterIndex, int maxEntityCount) {
         return readWithProof((reader, proof) -> reader.readChanges(afterIndex, maxEntityCount, proof));
     }

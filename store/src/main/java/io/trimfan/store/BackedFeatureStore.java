@@ -101,6 +101,24 @@ final class BackedFeatureStore implements FeatureStore {
     }
 
     @Override
+    public CompletableFuture<List<RowRead>> fetchReportedRows(Scope scope, long[] ids) {
+        return startOperation(() -> {
+            checkScope(scope);
+            List<EntityKey> keys = EntityKey.listKeys(scope, ids);
+            return backend.fetchReportedRows(keys)
+                    .thenCompose(rows -> new RowDecoder(layouts, keys::get, rows).decodeRows());
+        });
+    }
+
+    @Override
+    public CompletableFuture<IdPage> listIds(Scope scope, int shard, String cursor) {
+        return startOperation(() -> {
+            checkScope(scope);
+            return backend.listIds(scope, shard, cursor);
+        });
+    }
+
+    @Override
     public int getShardCount() {
         return backend.getShardCount();
     }

@@ -92,6 +92,18 @@ public interface FeatureStore extends AutoCloseable {
      */
     List<FetchPart<List<RowRead>>> fetchRecentRows(List<EntityKey> keys);
 
+    /**
+     * Reads rows of one shard that have every change which the {@linkplain #subscribe feed} has reported or skipped. Unlike {@link
+     * #fetchRows}, it does not wait for a replica's next proof. A row that cannot be decoded fails alone.
+     */
+    CompletableFuture<List<RowRead>> fetchReportedRows(Scope scope, long[] ids);
+
+    /**
+     * Returns the page after {@code cursor}. The pages have every entity of the shard whose row exists throughout, unless the feed
+     * reports its creation. They hold no resource of the store in between.
+     */
+    CompletableFuture<IdPage> listIds(Scope scope, int shard, String cursor);
+
     /** Returns the count for {@link EntityKey#computeShard}, which selects the {@linkplain ChangeListener#onProof proofs} of an entity. */
     int getShardCount();
 

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of both {@code root} and {@code leaf}. */
+/** The options of {@code root}, {@code leaf} and {@code publisher}. */
 final class NodeFlags {
     /** The value of an option that turns something on or off. */
     enum Switch {

@@ -3,6 +3,7 @@ package io.trimfan.storeserver.state;
 import io.trimfan.core.change.LiveRow;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.store.IdPage;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
 import io.trimfan.storeserver.state.ShardReplica.Proof;
 import io.trimfan.storeserver.state.ShardReplica.Rows;
@@ -72,6 +73,18 @@ public final class ShardReader implements AutoCloseable {
                     .mapToLong(entity -> Keys.getLastLong(entity.key()))
                     .distinct()
                     .limit(maxIdCount)
+                    .toArray();
+        }
+    }
+
+    public long[] listIds(Scope scope, @Nullable Long lastId) {
+        byte[] prefix = Keys.ofScope(scope);
+        try (Database.Cursor cursor =
+                database.openCursor(prefix, lastId == null ? prefix : Keys.ofEntity(scope, lastId))) {
+            return cursor.stream()
+                    .mapToLong(entity -> Keys.getLastLong(entity.key()))
+                    .filter(id -> lastId == null || id != lastId)
+                    .limit(IdPage.SIZE)
                     .toArray();
         }
     }

@@ -97,6 +97,9 @@ public interface ShardReplica {
     /** Returns up to {@code maxIdCount} distinct IDs, selected independently of ID order, age and content. */
     long[] sampleIds(Scope scope, int maxIdCount);
 
+    /** Returns a page of the IDs after {@code lastId}, or from the first, in an order that all replicas share. */
+    long[] listIds(Scope scope, @Nullable Long lastId);
+
     /** Returns the changes of whole log entries after {@code afterIndex}, stopping once they exceed {@code maxEntityCount}. */
     ChangePage readChanges(long afterIndex, int maxEntityCount);
 

@@ -145,6 +145,10 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
                         isLinearizable,
                         () -> new Reply.Sample(EntityKey.listKeys(scope, replica.sampleIds(scope, maxIdCount))));
             }
+            case Request.ListIds(long minIndex, Scope scope, Long lastId) ->
+                reads.submitRead(
+                        proof -> proof.index() >= minIndex,
+                        () -> new Reply.Sample(EntityKey.listKeys(scope, replica.listIds(scope, lastId))));
             case Request.Write(byte[] batch) -> submitBatch(batch);
             case Request.Scan _ -> {
                 if (scan == null) {

@@ -1,11 +1,13 @@
 package io.trimfan.store.backend;
 
+import com.google.common.collect.Iterables;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.LiveRow;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.store.IdPage;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
 import java.util.BitSet;
@@ -58,6 +60,14 @@ public interface StoreBackend extends AutoCloseable {
      * @param linearizable whether the rows must have every acknowledged write, and not only those of this process
      */
     List<FetchPart<EncodedRows>> fetchRows(List<EntityKey> keys, boolean linearizable);
+
+    /** See {@link io.trimfan.store.FeatureStore#fetchReportedRows}. There are 1 to 1,024 keys, of one scope and shard. */
+    default CompletableFuture<EncodedRows> fetchReportedRows(List<EntityKey> keys) {
+        return Iterables.getOnlyElement(fetchRows(keys, true)).result();
+    }
+
+    /** See {@link io.trimfan.store.FeatureStore#listIds}. Never blocks. */
+    CompletableFuture<IdPage> listIds(Scope scope, int shard, String cursor);
 
     default int getShardCount() {
         return 1;

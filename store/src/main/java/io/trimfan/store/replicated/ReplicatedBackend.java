@@ -8,6 +8,7 @@ import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
+import io.trimfan.store.IdPage;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.LayoutCache;
@@ -64,6 +65,20 @@ public final class ReplicatedBackend implements StoreBackend {
                 key -> key.computeShard(shards.size()),
                 Request.MAX_KEY_COUNT,
                 (shard, part) -> shards.get(shard).fetchRows(part, linearizable));
+    }
+
+    @Override
+    public CompletableFuture<EncodedRows> fetchReportedRows(List<EntityKey> keys) {
+        return shards.get(keys.getFirst().computeShard(shards.size())).fetchReportedRows(keys);
+    }
+
+    @Override
+    public CompletableFuture<IdPage> listIds(Scope scope, int shard, String cursor) {
+        ShardClient client = shards.get(shard);
+        long minIndex = client.getReportedChanges().getMaxIndex(List.of());
+        return client.submitRead(new Request.ListIds(minIndex, scope, IdPage.parseLastId(cursor)))
+                .thenApply(reply -> IdPage.ofOrderedIds(
+                        reply.keys().stream().mapToLong(EntityKey::id).toArray()));
     }
 
     @Override

@@ -48,7 +48,16 @@ final class ShardClient {
     }
 
     CompletableFuture<StoreBackend.EncodedRows> fetchRows(List<EntityKey> keys, boolean linearizable) {
-        return submitRead(new Request.Fetch(ownWrites.getMaxIndex(keys), linearizable, keys))
+        return fetchRows(keys, ownWrites.getMaxIndex(keys), linearizable);
+    }
+
+    CompletableFuture<StoreBackend.EncodedRows> fetchReportedRows(List<EntityKey> keys) {
+        return fetchRows(keys, reportedChanges.getMaxIndex(keys), false);
+    }
+
+    private CompletableFuture<StoreBackend.EncodedRows> fetchRows(
+            List<EntityKey> keys, long minIndex, boolean linearizable) {
+        return submitRead(new Request.Fetch(minIndex, linearizable, keys))
                 .thenApply(reply -> new StoreBackend.EncodedRows(
                         reply.rows(),
                         linearizable ? 0 : reply.ageNanos(),

@@ -11,6 +11,7 @@ import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.IdPage;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.ExpirySweeper;
 import io.trimfan.store.backend.FetchPart;
@@ -111,6 +112,11 @@ public final class SqliteBackend implements StoreBackend {
     @Override
     public CompletableFuture<long[]> sampleIds(Scope scope, int maxIdCount) {
         return submitQuery(connection -> connection.sampleIds(scope, maxIdCount));
+    }
+
+    @Override
+    public CompletableFuture<IdPage> listIds(Scope scope, int shard, String cursor) {
+        return submitQuery(connection -> IdPage.ofOrderedIds(connection.listIds(scope, IdPage.parseLastId(cursor))));
     }
 
     @Override

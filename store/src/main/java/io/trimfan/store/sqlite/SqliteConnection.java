@@ -9,6 +9,7 @@ import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.store.IdPage;
 import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.WriteFence;
@@ -310,9 +311,21 @@ final class SqliteConnection implements AutoCloseable {
     }
 
     long[] sampleIds(Scope scope, int maxIdCount) throws SQLException {
-        String sql = "SELECT id FROM " + getTable(scope) + " ORDER BY random() LIMIT ?";
+        return queryIds("SELECT id FROM " + getTable(scope) + " ORDER BY random() LIMIT ?", maxIdCount);
+    }
+
+    /** Returns a page of IDs in ascending order, from the first if {@code lastId} is null. */
+    long[] listIds(Scope scope, @Nullable Long lastId) throws SQLException {
+        return queryIds(
+                "SELECT id FROM %s WHERE id %s ? ORDER BY id LIMIT ?"
+                        .formatted(getTable(scope), lastId == null ? ">=" : ">"),
+                lastId == null ? Long.MIN_VALUE : lastId,
+                IdPage.SIZE);
+    }
+
+    private long[] queryIds(String sql, Object... parameters) throws SQLException {
         LongStream.Builder ids = LongStream.builder();
-        try (ResultSet result = prepareStatement(sql, maxIdCount).executeQuery()) {
+        try (ResultSet result = prepareStatement(sql, parameters).executeQuery()) {
             while (result.next()) {
                 ids.add(result.getLong(1));
             }

@@ -1,5 +1,6 @@
 package io.trimfan.store.valkey;
 
+import io.lettuce.core.KeyScanCursor;
 import io.lettuce.core.Range;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
@@ -7,6 +8,7 @@ import io.lettuce.core.ZRange;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.store.IdPage;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.ExpirySweeper;
@@ -144,16 +146,26 @@ public final class ValkeyBackend implements StoreBackend {
         if (cursor.isFinished() || ids.size() >= maxIdCount) {
             return CompletableFuture.completedFuture(null);
         }
+        return scanRowKeys(scope, cursor).thenCompose(page -> {
+            page.getKeys().forEach(key -> ids.add(ValkeyKeys.decodeRowKey(key).id()));
+            return scanIds(scope, maxIdCount, page, ids);
+        });
+    }
+
+    @Override
+    public CompletableFuture<IdPage> listIds(Scope scope, int shard, String cursor) {
+        return scanRowKeys(scope, cursor.equals(IdPage.FIRST_CURSOR) ? ScanCursor.INITIAL : ScanCursor.of(cursor))
+                .thenApply(page -> new IdPage(
+                        ValkeyKeys.parseIds(page.getKeys().stream(), ValkeyKeys.getRowPrefix(scope))
+                                .toArray(),
+                        page.isFinished() ? null : page.getCursor()));
+    }
+
+    private CompletableFuture<KeyScanCursor<byte[]>> scanRowKeys(Scope scope, ScanCursor cursor) {
         ScanArgs arguments =
                 ScanArgs.Builder.matches(ValkeyKeys.getRowPrefix(scope) + "*").limit(KEYS_PER_SCAN);
-        return firstAttempts
-                .submitRead(() -> node.getProvenConnection(Purpose.READ)
-                        .thenCompose(connection -> connection.getCommands().scan(cursor, arguments)))
-                .thenCompose(page -> {
-                    page.getKeys()
-                            .forEach(key -> ids.add(ValkeyKeys.decodeRowKey(key).id()));
-                    return scanIds(scope, maxIdCount, page, ids);
-                });
+        return firstAttempts.submitRead(() -> node.getProvenConnection(Purpose.READ)
+                .thenCompose(connection -> connection.getCommands().scan(cursor, arguments)));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's message. A node answers each with one reply, in any order.
@@ -47,6 +48,12 @@ public sealed interface Request<R extends Reply> extends StoreMessage {
 
     /** Is linearizable. */
     record SampleIds(Scope scope, int maxIdCount) implements Request<Reply.Sample> {}
+
+    /**
+     * Lists the {@link io.trimfan.store.IdPage#SIZE} entities that follow {@code lastId} in the shard's own order, once the replica
+     * has applied {@code minIndex}. It needs protocol version 4.
+     */
+    record ListIds(long minIndex, Scope scope, @Nullable Long lastId) implements Request<Reply.Sample> {}
 
     /** Commits an encoded {@link io.trimfan.core.change.ChangeBatch}. */
     record Write(byte[] batch) implements Request<Reply.Committed> {}

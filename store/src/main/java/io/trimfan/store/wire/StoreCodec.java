@@ -41,6 +41,7 @@ public final class StoreCodec {
     private static final int SAMPLE_IDS = 69;
     private static final int WRITE = 70;
     private static final int SCAN = 71;
+    private static final int LIST_IDS = 72;
     private static final int FAILURE = 96;
     private static final int STATUS = 97;
     private static final int ROWS = 98;
@@ -109,6 +110,13 @@ public final class StoreCodec {
             case Request.SampleIds request -> {
                 body.writeByte(SCOPES.indexOf(request.scope())).writeIntLE(request.maxIdCount());
                 yield SAMPLE_IDS;
+            }
+            case Request.ListIds(long minIndex, Scope scope, Long lastId) -> {
+                body.writeLongLE(minIndex).writeByte(SCOPES.indexOf(scope));
+                if (lastId != null) {
+                    body.writeLongLE(lastId);
+                }
+                yield LIST_IDS;
             }
             case Request.Write write -> {
                 writeBytes(body, write.batch());
@@ -203,6 +211,11 @@ public final class StoreCodec {
             case READ_CHANGES -> new Request.ReadChanges(body.readLongLE());
             case READ_LAYOUT -> new Request.ReadLayout(body.readLongLE());
             case SAMPLE_IDS -> new Request.SampleIds(SCOPES.get(body.readByte()), body.readIntLE());
+            case LIST_IDS ->
+                new Request.ListIds(
+                        body.readLongLE(),
+                        SCOPES.get(body.readByte()),
+                        body.isReadable() ? Long.valueOf(body.readLongLE()) : null);
             case WRITE -> new Request.Write(readBytes(body));
             case SCAN -> new Request.Scan();
             case FAILURE -> new Reply.Failure(Code.valueOf(readString(body)), readString(body));

@@ -13,6 +13,8 @@ public final class Handshake {
     public static final int PROTOCOL_VERSION = 1;
 
     /**
+     * The subscriber's proof.
+     *
      * @param clusterId empty if the sender is a publisher that does not know it yet
      * @param fromPublisher whether the sender is another publisher
      */

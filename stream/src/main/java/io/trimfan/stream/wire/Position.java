@@ -7,12 +7,19 @@ package io.trimfan.stream.wire;
  * @param passBatch it has the changes up to this batch for the ordinals below {@code nextOrdinal}
  */
 public record Position(int baseBatch, int passBatch, int nextOrdinal) {
+    public static final int MAX_LIVE_BATCH_COUNT = 2;
+
     public static Position ofBatch(int batch) {
         return new Position(batch, batch, 0);
     }
 
     public boolean isBetweenPasses() {
         return baseBatch == passBatch;
+    }
+
+    /** Whether the pass has only the latest changes, unlike a load or a backlog. */
+    public boolean isLive() {
+        return passBatch - baseBatch <= MAX_LIVE_BATCH_COUNT;
     }
 
     /** Returns what remains true if the batches after {@code lastBatch} are void. */

@@ -1,6 +1,8 @@
 package io.trimfan.stream.wire;
 
 /**
+ * What a publisher tells every connected node about itself.
+ *
  * @param instanceId identifies one run of one publisher
  * @param active whether it follows the store, and not another publisher
  * @param ready whether it has a whole table to serve

@@ -1,0 +1,7 @@
+package io.trimfan.publisher;
+
+import io.trimfan.node.Credentials;
+import io.trimfan.publisher.table.TableLimits;
+
+/** {@code seed} must differ between any two runs of any publishers: it generates the IDs of this run and of its epochs. */
+public record PublisherSettings(String nodeId, Credentials credentials, TableLimits limits, long seed) {}

@@ -1,0 +1,79 @@
+package io.trimfan.publisher.replica;
+
+import io.trimfan.publisher.serving.BlockEncoder;
+import io.trimfan.publisher.table.RowTable;
+import io.trimfan.resident.RowShape;
+import io.trimfan.stream.subscriber.BatchIndex;
+import io.trimfan.stream.wire.EntryWriter;
+import io.trimfan.stream.wire.FrameKind;
+import io.trimfan.stream.wire.FrameSink;
+import io.trimfan.stream.wire.ShapeCodec;
+import io.trimfan.stream.wire.WireWriter;
+
+/**
+ * Everything about the changed ordinals, with their batches, so that a standby can continue any subscription. An entry has the
+ * state, its batch, optionally the content, and the expiry time. {@link ReplicaConsumer} reads it.
+ */
+public final class ReplicaEncoder implements BlockEncoder {
+    private final RowTable table;
+    private final FrameSink sink;
+    private final ShapeCodec.Encoder shapes;
+    private final EntryWriter entries = new EntryWriter();
+    private final WireWriter frame = new WireWriter();
+    private int knownBatch;
+    private long nowNanos;
+
+    public ReplicaEncoder(RowTable table, FrameSink sink) {
+        this.table = table;
+        this.sink = sink;
+        shapes = new ShapeCodec.Encoder(sink);
+    }
+
+    @Override
+    public BatchIndex getBatches() {
+        return table.getStateBatches();
+    }
+
+    @Override
+    public void startBlock(int newKnownBatch, int passBatch, long startNanos) {
+        knownBatch = newKnownBatch;
+        nowNanos = startNanos;
+    }
+
+    @Override
+    public void addOrdinal(int ordinal, boolean isForked) {
+        int stateBatch = getBatches().getBatch(ordinal);
+        int contentBatch = table.getContentBatches().getBatch(ordinal);
+        boolean exists = ordinal < table.getOrdinalCount();
+        boolean hasContent = isForked || contentBatch > knownBatch;
+        entries.startEntry(ordinal, stateBatch);
+        WireWriter fields = entries.getFields()
+                .writeVarint(table.getState(ordinal).getCode())
+                .writeVarint(stateBatch)
+                .writeBoolean(hasContent);
+        if (hasContent) {
+            RowShape shape = table.findShape(ordinal);
+            entries.writeKey(exists ? table.getId(ordinal) : 0, exists ? table.getRevision(ordinal) : 0);
+            fields.writeVarint(contentBatch)
+                    .writeVarint(shape == null ? ShapeCodec.NO_SHAPE : shapes.defineShape(shape));
+            if (shape != null) {
+                fields.writeVarint(table.getSourceOrdinal(ordinal) - RowTable.NO_ORDINAL)
+                        .writeBytes(table.getBytes(ordinal), table.getOffset(ordinal), table.getSize(ordinal));
+            }
+        }
+        fields.writeExpiry(exists ? table.getExpiryNanos(ordinal) : Long.MAX_VALUE, nowNanos);
+    }
+
+    @Override
+    public int getSize() {
+        return entries.getFields().getSize();
+    }
+
+    @Override
+    public void sendBlock() {
+        if (!entries.isEmpty()) {
+            entries.moveEntries(frame.writeSigned(nowNanos), table.getOrdinalCount());
+            sink.sendFrame(FrameKind.REPLICA_ENTRIES, frame);
+        }
+    }
+}

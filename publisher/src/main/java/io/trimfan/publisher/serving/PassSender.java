@@ -1,0 +1,195 @@
+package io.trimfan.publisher.serving;
+
+import io.micrometer.core.instrument.Counter;
+import io.trimfan.publisher.replica.ReplicaEncoder;
+import io.trimfan.publisher.table.RowTable;
+import io.trimfan.stream.subscriber.BatchIndex;
+import io.trimfan.stream.subscriber.Subscriber;
+import io.trimfan.stream.wire.FrameKind;
+import io.trimfan.stream.wire.FrameSink;
+import io.trimfan.stream.wire.Position;
+import io.trimfan.stream.wire.Progress;
+import io.trimfan.stream.wire.SubscriptionRequest;
+import io.trimfan.stream.wire.SubscriptionRequest.Content;
+import io.trimfan.stream.wire.WireWriter;
+import io.trimfan.transport.Link;
+import java.util.BitSet;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one subscriber the present content of each ordinal that has changed after its position. Only the link's thread uses it. */
+final class PassSender implements FrameSink {
+    /*
+     * A first load, a live batch, a reconnection and a resumption are all passes, which differ only in their base batch. A subscriber
+     * that is slow gets fewer and larger passes, and costs no memory beyond its window.
+     */
+    private static final int WINDOW_BYTES = 8 * Subscriber.ACKNOWLEDGEMENT_BYTES;
+
+    /** A block takes a millisecond or two, which is how long the table's writer and the thread's other subscribers wait. */
+    private static final int MAX_BLOCK_BYTES = 128 << 10;
+
+    private static final int MAX_BLOCK_ORDINAL_COUNT = 2048;
+
+    private static final long[] NO_PROOFS = {};
+
+    private final Link link;
+    private final RowTable table;
+    private final SubscriptionRequest request;
+    private final Counter sentBytes;
+    private final BlockEncoder encoder;
+    private final BitSet forkedOrdinals;
+    private final WireWriter frame = new WireWriter();
+    private @Nullable BacklogEstimator backlogEstimator;
+    private Position position;
+
+    /** Null between passes. */
+    private long @Nullable [] passProofs;
+
+    private boolean isRepairing;
+    private boolean hasEndedBatch;
+    private boolean paused;
+    private boolean isScheduled;
+    private boolean closed;
+    private long unacknowledgedBytes;
+
+    PassSender(Link link, RowTable table, SubscriptionRequest request, Counter sentBytes) {
+        this.link = link;
+        this.table = table;
+        this.request = request;
+        this.sentBytes = sentBytes;
+        position = request.position();
+        forkedOrdinals = request.forkedOrdinals();
+        isRepairing = !forkedOrdinals.isEmpty();
+        paused = request.paused();
+        encoder = switch (request.content()) {
+            case INDEX -> new IndexEncoder(table, this);
+            case ROWS -> new TableEncoder(table, request.features(), this);
+            case REPLICA -> new ReplicaEncoder(table, this);
+        };
+    }
+
+    @Override
+    public void sendFrame(FrameKind kind, WireWriter content) {
+        int length = content.sendFrame(link, kind);
+        unacknowledgedBytes += length;
+        sentBytes.increment(length);
+    }
+
+    void acknowledgeBytes(long byteCount) {
+        unacknowledgedBytes -= byteCount;
+        sendBlocks();
+    }
+
+    void setPaused(boolean isPaused) {
+        paused = isPaused;
+        hasEndedBatch = false;
+        sendBlocks();
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    /** Runs after each of the table's batches. */
+    void handleBatch() {
+        if (paused && !closed && unacknowledgedBytes < WINDOW_BYTES) {
+            if (backlogEstimator == null) {
+                backlogEstimator = new BacklogEstimator(table, request.features());
+            }
+            long byteCount = backlogEstimator.estimateBytes(position, forkedOrdinals);
+            sendFrame(FrameKind.BACKLOG, frame.writeVarint(byteCount));
+        }
+        sendBlocks();
+    }
+
+    void sendBlocks() {
+        while (!isScheduled && !closed && !paused && unacknowledgedBytes < WINDOW_BYTES && trySendBlock()) {
+            link.flush();
+            if (!position.isLive()) {
+                // A load yields the thread after each block.
+                isScheduled = true;
+                link.getScheduler().schedule(0, () -> {
+                    isScheduled = false;
+                    sendBlocks();
+                });
+            }
+        }
+    }
+
+    /** Returns false if there is nothing to send. */
+    private boolean trySendBlock() {
+        Lock lock = table.getReadLock();
+        lock.lock();
+        try {
+            long[] provenNanos = table.getProvenNanos();
+            if (provenNanos == null
+                    || table.getReplication().getHistory().selectLatest().id() != request.epochId()) {
+                closed = true;
+                link.close();
+                return false;
+            }
+            // A subscriber that comes from another publisher may be ahead.
+            if (table.getBatch() < position.passBatch()) {
+                return false;
+            }
+            if (passProofs == null && position.isBetweenPasses()) {
+                if (hasEndedBatch && table.getBatch() == position.baseBatch()) {
+                    return false;
+                }
+                position = new Position(position.baseBatch(), table.getBatch(), 0);
+                passProofs = request.content() == Content.ROWS ? NO_PROOFS : provenNanos;
+                isRepairing = !forkedOrdinals.isEmpty();
+            }
+            sendBlock();
+            return true;
+        } catch (RuntimeException e) {
+            closed = true;
+            link.close();
+            throw e;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void sendBlock() {
+        // During a repair, the subscriber may lack the source of a copy.
+        int knownBatch = isRepairing && request.content() == Content.ROWS ? 0 : position.baseBatch();
+        encoder.startBlock(knownBatch, position.passBatch(), link.getScheduler().getNanoTime());
+        int ordinal = findNextOrdinal(position.nextOrdinal());
+        for (int count = 0;
+                ordinal != BatchIndex.NONE && count < MAX_BLOCK_ORDINAL_COUNT && encoder.getSize() < MAX_BLOCK_BYTES;
+                count++) {
+            encoder.addOrdinal(ordinal, forkedOrdinals.get(ordinal));
+            if (isRepairing) {
+                forkedOrdinals.clear(ordinal);
+            }
+            ordinal = findNextOrdinal(ordinal + 1);
+        }
+        encoder.sendBlock();
+        Progress progress;
+        if (ordinal == BatchIndex.NONE) {
+            progress = endPass();
+        } else {
+            position = new Position(position.baseBatch(), position.passBatch(), ordinal);
+            progress = new Progress(position, false, false, NO_PROOFS);
+        }
+        progress.writeTo(frame);
+        sendFrame(FrameKind.PROGRESS, frame);
+    }
+
+    /** A pass that another connection began has no proofs here, and may have skipped forked ordinals, so another one follows. */
+    private Progress endPass() {
+        long[] proofs = passProofs;
+        passProofs = null;
+        position = Position.ofBatch(position.passBatch());
+        hasEndedBatch = proofs != null;
+        boolean caughtUp = table.getBatch() - position.passBatch() <= Position.MAX_LIVE_BATCH_COUNT;
+        return new Progress(position, hasEndedBatch, hasEndedBatch && caughtUp, proofs == null ? NO_PROOFS : proofs);
+    }
+
+    private int findNextOrdinal(int fromOrdinal) {
+        int changed = encoder.getBatches().findNextChange(fromOrdinal, position.baseBatch());
+        int forked = forkedOrdinals.nextSetBit(fromOrdinal);
+        return forked < 0 ? changed : Math.min(changed, forked);
+    }
+}

@@ -1,0 +1,117 @@
+package io.trimfan.publisher.serving;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.publisher.table.RowTable;
+import io.trimfan.resident.RowShape;
+import io.trimfan.stream.subscriber.BatchIndex;
+import io.trimfan.stream.wire.FrameSink;
+import io.trimfan.stream.wire.RowCodec;
+import io.trimfan.stream.wire.WireWriter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The rows of one of a leaf's tables. A row whose trimmed values equal those of the entity's previous row travels as a copy. */
+final class TableEncoder implements BlockEncoder {
+    /** Shapes that have the same features share {@code rows}. */
+    private record Plan(RowTrimmer trimmer, RowCodec.RowEncoder rows) {}
+
+    private final RowTable table;
+    private final Signature signature;
+    private final FrameSink sink;
+    private final IdentityHashMap<RowShape, Plan> planByShape = new IdentityHashMap<>();
+    private final Map<Signature, RowCodec.RowEncoder> rowsByFeatures = new LinkedHashMap<>();
+    private final RowCodec.CopyEncoder copies = new RowCodec.CopyEncoder();
+    private final WireWriter frame = new WireWriter();
+    private int knownBatch;
+    private int passBatch;
+    private int size;
+
+    TableEncoder(RowTable table, Signature signature, FrameSink sink) {
+        this.table = table;
+        this.signature = signature;
+        this.sink = sink;
+    }
+
+    @Override
+    public BatchIndex getBatches() {
+        return table.getContentBatches();
+    }
+
+    @Override
+    public void startBlock(int newKnownBatch, int newPassBatch, long nowNanos) {
+        knownBatch = newKnownBatch;
+        passBatch = newPassBatch;
+        size = 0;
+    }
+
+    @Override
+    public void addOrdinal(int ordinal, boolean isForked) {
+        RowShape shape = table.findShape(ordinal);
+        int batch = getBatches().getBatch(ordinal);
+        if (shape == null || batch > passBatch) {
+            return;
+        }
+        Plan plan = planByShape.computeIfAbsent(shape, this::createPlan);
+        size -= plan.rows.getSize() + copies.getSize();
+        WireWriter values = plan.rows.getValues();
+        int start = values.getSize();
+        plan.trimmer.trimRow(table.getBytes(ordinal), table.getOffset(ordinal), values);
+        long id = table.getId(ordinal);
+        int source = table.getSourceOrdinal(ordinal);
+        if (knownBatch > 0 && hasEqualSource(source, id, plan, start)) {
+            values.setSize(start);
+            copies.addCopy(ordinal, batch, id, table.getRevision(ordinal), source, table.getRevision(source));
+        } else {
+            plan.rows.addKey(ordinal, batch, id, table.getRevision(ordinal));
+        }
+        size += plan.rows.getSize() + copies.getSize();
+    }
+
+    @Override
+    public int getSize() {
+        return size;
+    }
+
+    @Override
+    public void sendBlock() {
+        rowsByFeatures.values().forEach(rows -> rows.sendBlock(table.getOrdinalCount(), frame, sink));
+        copies.sendBlock(table.getOrdinalCount(), frame, sink);
+    }
+
+    /** Whether the subscriber has a row of the entity at {@code source}, with the values that were written from {@code start}. */
+    private boolean hasEqualSource(int source, long id, Plan plan, int start) {
+        RowShape shape = source == RowTable.NO_ORDINAL ? null : table.findShape(source);
+        if (shape == null || table.getId(source) != id || getBatches().getBatch(source) > knownBatch) {
+            return false;
+        }
+        Plan sourcePlan = planByShape.computeIfAbsent(shape, this::createPlan);
+        if (!sourcePlan.rows.equals(plan.rows)) {
+            return false;
+        }
+        WireWriter values = plan.rows.getValues();
+        int end = values.getSize();
+        sourcePlan.trimmer.trimRow(table.getBytes(source), table.getOffset(source), values);
+        byte[] bytes = values.reserveBytes(0);
+        boolean isEqual = Arrays.equals(bytes, start, end, bytes, end, values.getSize());
+        values.setSize(end);
+        return isEqual;
+    }
+
+    private Plan createPlan(RowShape shape) {
+        RowTrimmer trimmer = new RowTrimmer(shape, signature);
+        return new Plan(trimmer, rowsByFeatures.computeIfAbsent(trimmer.getFeatures(), features -> {
+            List<Feature> allFeatures = signature.getFeatures();
+            BitSet missingFeatures = new BitSet();
+            for (int index = 0; index < allFeatures.size(); index++) {
+                missingFeatures.set(
+                        index, features.indexOf(allFeatures.get(index).name()) < 0);
+            }
+            return new RowCodec.RowEncoder(missingFeatures);
+        }));
+    }
+}

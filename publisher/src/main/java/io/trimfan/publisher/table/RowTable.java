@@ -1,0 +1,214 @@
+package io.trimfan.publisher.table;
+
+import io.trimfan.core.row.GroupLayout;
+import io.trimfan.resident.IndexBlock;
+import io.trimfan.resident.RowShape;
+import io.trimfan.resident.index.OrdinalMap;
+import io.trimfan.stream.subscriber.BatchIndex;
+import io.trimfan.stream.subscriber.SubscriberState;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows by ordinal, each with the batches that last changed its state and its content. Only the publisher's own thread changes
+ * it, inside {@link #applyChange}. The serving threads hold {@link #getReadLock} while they encode one block.
+ */
+public final class RowTable {
+    public static final int NO_ORDINAL = OrdinalMap.ABSENT;
+
+    /** An upper bound on the arrays below and the indexes, with their room for growth. */
+    private static final int METADATA_BYTES_PER_ORDINAL = 72;
+
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+    private final RowArena arena = new RowArena();
+    private final Map<List<GroupLayout>, RowShape> shapeByLayouts = new HashMap<>();
+    private final SubscriberState replication = new SubscriberState();
+    private final BatchIndex contentBatches = new BatchIndex();
+    private final int[] countByState = new int[RowState.COUNT];
+    private long[] ids = {};
+    private final OrdinalMap ordinalById = new OrdinalMap(ordinal -> ids[ordinal]);
+    private long[] revisions = {};
+    private long[] expiryNanos = {};
+    private @Nullable RowShape[] shapes = {};
+    private int[] sourceOrdinals = {};
+    private byte[] states = {};
+    private int ordinalCount;
+    private long @Nullable [] provenNanos;
+
+    public Lock getReadLock() {
+        return lock.readLock();
+    }
+
+    /** Runs {@code change}, which delays every subscriber, so it should be short. */
+    public void applyChange(Runnable change) {
+        lock.writeLock().lock();
+        try {
+            change.run();
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    /** Returns the table's history and position, and the batches of the ordinals' states. */
+    public SubscriberState getReplication() {
+        return replication;
+    }
+
+    /** Returns the last batch that the table has in whole. It may have parts of later ones. */
+    public int getBatch() {
+        return replication.getPosition().baseBatch();
+    }
+
+    public BatchIndex getStateBatches() {
+        return replication.getBatches();
+    }
+
+    public BatchIndex getContentBatches() {
+        return contentBatches;
+    }
+
+    /** Returns each shard's proof, or null unless the table is ready to be served. Nobody modifies the array. */
+    public long @Nullable [] getProvenNanos() {
+        return provenNanos;
+    }
+
+    public void setProvenNanos(long @Nullable [] nanos) {
+        provenNanos = nanos;
+    }
+
+    public int getOrdinalCount() {
+        return ordinalCount;
+    }
+
+    /** Does not count {@link RowState#EMPTY}. */
+    public int getRowCount(RowState state) {
+        return countByState[state.getCode()];
+    }
+
+    public long getByteCount() {
+        return arena.getByteCount() + (long) ordinalCount * METADATA_BYTES_PER_ORDINAL;
+    }
+
+    /** Returns the entity's current or stale ordinal, or {@link #NO_ORDINAL}. */
+    public int findOrdinal(long id) {
+        return ordinalById.findOrdinal(id);
+    }
+
+    /** Accepts any ordinal, because a subscriber may have more of them after a fork. */
+    public RowState getState(int ordinal) {
+        return ordinal < ordinalCount ? RowState.fromCode(states[ordinal]) : RowState.EMPTY;
+    }
+
+    /** Returns null if the ordinal has no row. Equal shapes are the same object. */
+    public @Nullable RowShape findShape(int ordinal) {
+        return ordinal < ordinalCount ? shapes[ordinal] : null;
+    }
+
+    public long getId(int ordinal) {
+        return ids[ordinal];
+    }
+
+    public long getRevision(int ordinal) {
+        return revisions[ordinal];
+    }
+
+    public long getExpiryNanos(int ordinal) {
+        return expiryNanos[ordinal];
+    }
+
+    /** Returns the ordinal that the entity's previous row had, which may have been reused, or {@link #NO_ORDINAL}. */
+    public int getSourceOrdinal(int ordinal) {
+        return sourceOrdinals[ordinal];
+    }
+
+    /** Returns the array that holds the stored row, until the table's next change. */
+    public byte[] getBytes(int ordinal) {
+        return arena.getBytes(ordinal);
+    }
+
+    public int getOffset(int ordinal) {
+        return arena.getOffset(ordinal);
+    }
+
+    public int getSize(int ordinal) {
+        return arena.getSize(ordinal);
+    }
+
+    public RowShape internShape(List<GroupLayout> layouts) {
+        return shapeByLayouts.computeIfAbsent(layouts, RowShape::new);
+    }
+
+    /** Adds empty ordinals until there are {@code count}. */
+    public void growOrdinals(int count) {
+        if (count > ids.length) {
+            int capacity = count + Math.max(1024, count / 4);
+            ids = Arrays.copyOf(ids, capacity);
+            revisions = Arrays.copyOf(revisions, capacity);
+            expiryNanos = Arrays.copyOf(expiryNanos, capacity);
+            shapes = Arrays.copyOf(shapes, capacity);
+            sourceOrdinals = Arrays.copyOf(sourceOrdinals, capacity);
+            states = Arrays.copyOf(states, capacity);
+            arena.setCapacity(capacity);
+        }
+        ordinalCount = Math.max(ordinalCount, count);
+    }
+
+    /** Gives the ordinal to the entity {@code id}, without a row. {@link #setState} must follow. */
+    public void clearContent(int ordinal, long id, int batch) {
+        replaceEntity(ordinal, id, batch);
+        arena.removeRow(ordinal);
+        shapes[ordinal] = null;
+    }
+
+    /** Gives the ordinal a row of {@code size} bytes, which the caller then writes. {@link #setState} must follow. */
+    public void allocateContent(
+            int ordinal, long id, long revision, RowShape shape, int size, int sourceOrdinal, int batch) {
+        replaceEntity(ordinal, id, batch);
+        arena.allocateRow(ordinal, size);
+        revisions[ordinal] = revision;
+        shapes[ordinal] = shape;
+        sourceOrdinals[ordinal] = sourceOrdinal;
+    }
+
+    /** {@link #setState} must follow. */
+    public void setExpiryNanos(int ordinal, long nanos) {
+        expiryNanos[ordinal] = nanos;
+    }
+
+    /** A current or stale ordinal supersedes any other such ordinal of its entity. */
+    public void setState(int ordinal, RowState state, int batch) {
+        changeState(ordinal, state);
+        replication.recordEntry(ordinal, batch);
+        int previous = state.isMapped() ? ordinalById.putOrdinal(ordinal) : NO_ORDINAL;
+        if (previous != NO_ORDINAL && previous != ordinal) {
+            changeState(previous, RowState.SUPERSEDED);
+            getStateBatches()
+                    .setBatch(previous, Math.max(batch, getStateBatches().getBatch(previous)));
+        }
+    }
+
+    private void replaceEntity(int ordinal, long id, int batch) {
+        if (ids[ordinal] != id) {
+            changeState(ordinal, RowState.EMPTY);
+            ids[ordinal] = id;
+        }
+        expiryNanos[ordinal] = IndexBlock.NEVER;
+        contentBatches.setBatch(ordinal, batch);
+    }
+
+    private void changeState(int ordinal, RowState state) {
+        RowState previous = getState(ordinal);
+        if (previous.isMapped() && !state.isMapped()) {
+            ordinalById.removeOrdinal(ordinal);
+        }
+        countByState[previous.getCode()]--;
+        countByState[state.getCode()]++;
+        states[ordinal] = (byte) state.getCode();
+    }
+}
