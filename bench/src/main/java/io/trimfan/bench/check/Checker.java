@@ -49,7 +49,7 @@ public final class Checker {
         this.trial = trial;
         History history = trial.history();
         dataset = new Dataset(trial.workload());
-        requests = new RequestGenerator(trial.workload());
+        requests = new RequestGenerator(trial.workload(), history.trialCount() - 1);
         rows = new RowIndex(trial.workload(), history.writes());
         timeline = new VersionTimeline(history.steps(), trial.faults());
 

@@ -1,5 +1,6 @@
 package io.trimfan.bench.check;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.errorprone.annotations.FormatMethod;
@@ -13,6 +14,7 @@ import io.trimfan.bench.driver.Exchange;
 import io.trimfan.bench.driver.ResponseDigest.ScoreChecksum;
 import io.trimfan.bench.generator.GeneratedRequest;
 import io.trimfan.bench.history.RolloutStep;
+import io.trimfan.bench.history.RowWrite;
 import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.core.feature.Feature;
@@ -22,6 +24,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks of one response. */
 final class ResponseCheck {
+    /** The store's clock times a TTL, and it advances in steps. */
+    private static final double STORE_CLOCK_ERROR_SECONDS = 0.1;
+
     private final Checker checker;
     private final Workload workload;
     private final Exchange exchange;
@@ -40,6 +46,7 @@ final class ResponseCheck {
     private final Tally.Period period;
     private final Tally tally = Tally.createEmpty();
     private final List<@Nullable RowVersion> candidateRows = new ArrayList<>();
+    private final Set<Long> checkedAbsences = new HashSet<>();
     private @Nullable RowVersion userRow;
     private boolean complete = true;
     private long requiredBytes;
@@ -53,8 +60,8 @@ final class ResponseCheck {
         this.exchange = exchange;
         this.response = response;
         workload = checker.trial.workload();
-        int epoch = checker.requests.getPopularityEpoch(exchange.scheduledAt());
-        request = checker.requests.generateRequest(exchange.requestNumber(), epoch);
+
+        request = checker.requests.generateRequest(exchange.requestNumber(), exchange.scheduledAt());
         candidateCount = request.candidateIds().length();
         sentAt = checker.trial.origin() + exchange.scheduledAt();
         receivedAt = sentAt + exchange.latency();
@@ -130,20 +137,26 @@ final class ResponseCheck {
         if (row == null && revision != 0) {
             addViolation(Violation.WRONG_SCORE, "%s %d never had revision %d", scope, id, revision);
         } else if (row != null && row.getSupersededAt() < sentAt) {
-            checkRowAge(scope, id, sentAt - row.getSupersededAt());
+            checkAge(
+                    scope,
+                    id,
+                    "was superseded or expired",
+                    sentAt - row.getSupersededAt(),
+                    Trial.ROW_AGE_LIMIT_SECONDS);
         }
         return row;
     }
 
-    private void checkRowAge(Scope scope, long id, double seconds) {
+    private void checkAge(Scope scope, long id, String change, double seconds, double steadyLimit) {
         tally.rowAges().merge(period, seconds, Math::max);
-        double limit = period == Tally.Period.STEADY ? Trial.ROW_AGE_LIMIT_SECONDS : Trial.PROPAGATION_LIMIT_SECONDS;
+        double limit = period == Tally.Period.STEADY ? steadyLimit : Trial.PROPAGATION_LIMIT_SECONDS;
         if (seconds > limit) {
             addViolation(
                     Violation.STALE_ROW,
-                    "%s %d was superseded %.2f s before, expected at most %.0f s",
+                    "%s %d %s %.2f s before, expected at most %.0f s",
                     scope,
                     id,
+                    change,
                     seconds,
                     limit);
         }
@@ -265,7 +278,9 @@ final class ResponseCheck {
             }
             if (validIndex) {
                 listed.set(index);
-                complete &= isUnknownCandidate(index);
+                if (!checkAbsence(index, unscored.getReason())) {
+                    complete = false;
+                }
             }
             tally.unscoredReasons().merge(unscored.getReason(), 1L, Long::sum);
         }
@@ -281,15 +296,42 @@ final class ResponseCheck {
         RowVersion row = feature.scope() == Scope.USER ? userRow : candidateRows.get(unscored.getIndex());
         boolean mayLackGroup = row == null || !row.mustHaveGroup(feature.group());
         return switch (unscored.getReason()) {
-            case "ENTITY_NOT_FOUND" -> feature.scope() == Scope.CANDIDATE && isUnknownCandidate(unscored.getIndex());
+            case "ENTITY_NOT_FOUND" ->
+                feature.scope() == Scope.CANDIDATE && row == null && !isLoadedCandidate(unscored.getIndex());
             case "GROUP_NOT_WRITTEN" -> row != null && mayLackGroup;
             case "FETCH_FAILED" -> mayLackGroup;
             default -> false;
         };
     }
 
-    private boolean isUnknownCandidate(int index) {
-        return request.candidateIds().get(index) >= workload.candidateCount();
+    /** Checks the age of a reported absence. Returns false if the candidate exists, and has no score for another reason. */
+    private boolean checkAbsence(int index, String reason) {
+        long id = request.candidateIds().get(index);
+        RowWrite creation = checker.rows.findCreation(id);
+        if (creation == null) {
+            return !isLoadedCandidate(index);
+        }
+        RowWrite.Expiry expiry = requireNonNull(creation.expiry());
+        if (sentAt <= creation.appliedAt()
+                || receivedAt >= expiry.submittedAt() + expiry.ttlSeconds() - STORE_CLOCK_ERROR_SECONDS) {
+            return true;
+        }
+        if (!reason.equals("ENTITY_NOT_FOUND")) {
+            return false;
+        }
+        if (checkedAbsences.add(id)) {
+            checkAge(
+                    Scope.CANDIDATE,
+                    id,
+                    "is listed as absent, but was created",
+                    sentAt - creation.appliedAt(),
+                    Trial.ABSENCE_AGE_LIMIT_SECONDS);
+        }
+        return true;
+    }
+
+    private boolean isLoadedCandidate(int index) {
+        return request.candidateIds().get(index) < workload.candidateCount();
     }
 
     private static String describeResult(PartitionResult result) {

@@ -51,7 +51,7 @@ final class RowIndex {
             return groups.acknowledged().contains(group);
         }
 
-        /** Returns when the first later write that was acknowledged took effect, or infinity. */
+        /** Returns when the first later write that was acknowledged took effect, or by when the row had expired, or infinity. */
         double getSupersededAt() {
             return supersededAt;
         }
@@ -78,13 +78,18 @@ final class RowIndex {
     // Most of millions of rows are written once, and an array finds them with fewer cache misses than a map.
     private final @Nullable RowVersion[] latestUsers;
     private final @Nullable RowVersion[] latestCandidates;
-    private final Map<Long, RowVersion> earlierRowByRevision = new HashMap<>();
+    private final Map<Long, RowVersion> otherRowByRevision = new HashMap<>();
+    private final Map<Long, RowWrite> creationById = new HashMap<>();
 
     RowIndex(Workload workload, List<RowWrite> writes) {
         latestUsers = new RowVersion[workload.userCount()];
         latestCandidates = new RowVersion[workload.candidateCount()];
         for (RowWrite write : writes) {
-            addWrite(write, getLatestRows(write.scope()));
+            if (write.expiry() == null) {
+                addWrite(write, getLatestRows(write.scope()));
+            } else {
+                addCreation(write, write.expiry());
+            }
         }
     }
 
@@ -93,8 +98,24 @@ final class RowIndex {
     RowVersion findRow(Scope scope, long id, long revision) {
         @Nullable RowVersion[] latestById = getLatestRows(scope);
         RowVersion latest = id >= 0 && id < latestById.length ? latestById[(int) id] : null;
-        RowVersion row = latest != null && latest.revision == revision ? latest : earlierRowByRevision.get(revision);
+        RowVersion row = latest != null && latest.revision == revision ? latest : otherRowByRevision.get(revision);
         return row != null && row.scope == scope && row.id == id ? row : null;
+    }
+
+    /** Returns the write that created a new candidate, or null for any other ID. */
+    @Nullable
+    RowWrite findCreation(long candidateId) {
+        return creationById.get(candidateId);
+    }
+
+    private void addCreation(RowWrite write, RowWrite.Expiry expiry) {
+        for (int index = 0; index < write.ids().length; index++) {
+            RowVersion row = new RowVersion(
+                    write.scope(), write.ids()[index], write.firstRevision() + index, 0, WrittenGroups.INITIAL, null);
+            row.supersededAt = write.appliedAt() + expiry.ttlSeconds();
+            otherRowByRevision.put(row.revision, row);
+            creationById.put((long) row.id, write);
+        }
     }
 
     private @Nullable RowVersion[] getLatestRows(Scope scope) {
@@ -114,7 +135,7 @@ final class RowIndex {
             latestById[id] = new RowVersion(
                     write.scope(), id, write.firstRevision() + index, write.generations()[index], groups, previous);
             if (previous != null) {
-                earlierRowByRevision.put(previous.revision, previous);
+                otherRowByRevision.put(previous.revision, previous);
             }
         }
     }

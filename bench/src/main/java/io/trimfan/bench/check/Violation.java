@@ -6,7 +6,7 @@ public enum Violation {
     WRONG_SCORE,
     /** A partition is not listed exactly once, a result lacks scores, or {@code complete} is true although it is not. */
     SILENT_PARTIAL,
-    /** A row revision was superseded more than 2 s before the request, or 30 s around a fault or overload. */
+    /** A row revision was superseded more than 2 s before the request, or 30 s around a fault or overload. The same for an expired row, and with 1 s for the absence of a new one. */
     STALE_ROW,
     /** A result names a model, version or signature ID that its leaf could not have been running. */
     WRONG_VERSION,

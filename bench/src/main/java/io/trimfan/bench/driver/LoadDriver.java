@@ -72,7 +72,7 @@ final class LoadDriver implements AutoCloseable {
         this.roots = roots;
         this.eventLoops = eventLoops;
         Workload workload = plan.workload();
-        generator = new RequestGenerator(workload);
+        generator = new RequestGenerator(workload, plan.trialIndex());
         Dataset dataset = new Dataset(workload);
         eventLoops.forEach(eventLoop ->
                 senderByEventLoop.put(eventLoop, new Sender(new SendQueue(eventLoop), new RequestEncoder(dataset))));
@@ -174,7 +174,7 @@ final class LoadDriver implements AutoCloseable {
                     StageTimes.UNKNOWN));
             return;
         }
-        GeneratedRequest request = generator.generateRequest(number, generator.getPopularityEpoch(scheduledAt));
+        GeneratedRequest request = generator.generateRequest(number, scheduledAt);
         byte[] body = encoder.encodeRequest(request);
         double sentAt = BenchClock.getSeconds();
         var _ = client.send(new Call<>(METHOD, body, new Metadata(), deadline, timeout, ResponseDigest::isDegraded))

@@ -6,23 +6,26 @@ import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Traffic;
 import io.trimfan.bench.workload.Workload;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Generates any request from its number, so the driver need not record what it sent. A popularity epoch is the number
+ * Generates any request from its number and time, so the driver need not record what it sent. A popularity epoch is the number
  * of {@code shift_popularity} events so far. Immutable.
  */
 public final class RequestGenerator {
     private final Workload workload;
     private final long requestSeed;
+    private final Optional<CreationSchedule> creations;
     private final ZipfSampler userSampler;
     private final ZipfSampler candidateSampler;
     private final int[][] userIdByEpochAndRank;
     private final int[][] candidateIdByEpochAndRank;
 
-    public RequestGenerator(Workload workload) {
+    public RequestGenerator(Workload workload, int trialIndex) {
+        creations = CreationSchedule.find(workload, trialIndex);
         this.workload = workload;
         requestSeed = Seeds.deriveSeed(workload.seed(), "requests");
         userSampler = new ZipfSampler(workload.userCount(), workload.traffic().userZipfExponent());
@@ -43,7 +46,9 @@ public final class RequestGenerator {
         return epoch;
     }
 
-    public GeneratedRequest generateRequest(long number, int epoch) {
+    /** Returns the request that is scheduled at {@code seconds} after the warm-up. */
+    public GeneratedRequest generateRequest(long number, double seconds) {
+        int epoch = getPopularityEpoch(seconds);
         RandomGenerator random = new SplittableRandom(Seeds.deriveSeed(requestSeed, number));
         Traffic traffic = workload.traffic();
         int userId = userIdByEpochAndRank[epoch][userSampler.drawRanks(1, random)[0] - 1];
@@ -55,6 +60,7 @@ public final class RequestGenerator {
                 candidateIds[index] = (long) random.nextInt(1, Integer.MAX_VALUE) << Integer.SIZE | index;
             }
         }
+        creations.ifPresent(schedule -> schedule.replaceIds(candidateIds, seconds, random));
         return new GeneratedRequest(number, userId, ImmutableLongArray.copyOf(candidateIds));
     }
 

@@ -1,5 +1,6 @@
 package io.trimfan.bench.history;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.trimfan.core.feature.Scope;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param addedGroup the new group that the batch backfills, if any
  * @param appliedAt when the store applied the batch, or infinity if the write failed, which leaves its effect unknown
+ * @param expiry set for a batch that creates candidates with a TTL
  */
 @SuppressWarnings("ArrayRecordComponent") // A run holds millions of IDs, and never compares writes.
 public record RowWrite(
@@ -17,4 +19,8 @@ public record RowWrite(
         int[] generations,
         long firstRevision,
         @Nullable String addedGroup,
-        double appliedAt) {}
+        double appliedAt,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Expiry expiry) {
+    /** The TTL counts from the commit, which lies between {@code submittedAt} and {@code appliedAt}. */
+    public record Expiry(double submittedAt, int ttlSeconds) {}
+}

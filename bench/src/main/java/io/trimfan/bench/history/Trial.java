@@ -18,6 +18,9 @@ public record Trial(Workload workload, double origin, History history, List<Inte
     /** The promised bound on the age of a superseded row without a fault or overload. */
     public static final double ROW_AGE_LIMIT_SECONDS = 2;
 
+    /** The same for the time until a new candidate appears. */
+    public static final double ABSENCE_AGE_LIMIT_SECONDS = 1;
+
     /** The bound on the duration of a promotion, during which every leaf may have to load columns. */
     public static final double PROMOTION_LIMIT_SECONDS = 60;
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.trimfan.bench.driver.DrivePlan;
 import io.trimfan.bench.fault.FaultInjector;
 import io.trimfan.bench.fault.FaultInterval;
+import io.trimfan.bench.generator.CreationSchedule;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedFeature;
 import io.trimfan.bench.generator.RequestGenerator;
@@ -120,7 +121,7 @@ public final class Coordinator implements AutoCloseable {
             throw invalidArgument("workload '%s' has fault events, which only 'bench run' can inject", workload.name());
         }
         rollouts.restoreInitialVersions();
-        RequestGenerator generator = new RequestGenerator(workload);
+        RequestGenerator generator = new RequestGenerator(workload, plan.trialIndex());
         ClusterMonitor monitor = createMonitor(driverPid);
 
         double origin = BenchClock.getSeconds()
@@ -136,6 +137,10 @@ public final class Coordinator implements AutoCloseable {
         var sampling = monitor.startSampling(clock);
         var updates =
                 CompletableFuture.runAsync(() -> featureWriter.runUpdates(plan, generator, clock), THREAD_PER_TASK);
+        var creations = CompletableFuture.runAsync(
+                () -> CreationSchedule.find(workload, plan.trialIndex())
+                        .ifPresent(schedule -> featureWriter.runCreations(schedule, workload.traffic(), clock)),
+                THREAD_PER_TASK);
         var events = CompletableFuture.supplyAsync(() -> eventRunner.runEvents(workload, clock), THREAD_PER_TASK);
         var polling = CompletableFuture.runAsync(() -> watcher.pollDuringTraffic(clock), THREAD_PER_TASK);
         double seconds = trafficSender.applyAsDouble(origin);
@@ -145,6 +150,7 @@ public final class Coordinator implements AutoCloseable {
         sampling.join();
         Measurements measurements = monitor.finishSampling();
         updates.join();
+        creations.join();
         polling.join();
 
         List<String> errors = new ArrayList<>(events.join());

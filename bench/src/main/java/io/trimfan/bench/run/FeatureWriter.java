@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Futures;
 import io.trimfan.bench.driver.DrivePlan;
+import io.trimfan.bench.generator.CreationSchedule;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedFeature;
 import io.trimfan.bench.generator.ModelGenerator;
@@ -19,15 +20,18 @@ import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Traffic;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.store.BulkWriter;
+import io.trimfan.store.EntityEvent;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -69,7 +73,9 @@ final class FeatureWriter {
         generationByCandidate = new int[dataset.getWorkload().candidateCount()];
         for (RowWrite write : earlierWrites) {
             writes.add(CompletableFuture.completedFuture(write));
-            for (int index = 0; write.scope() == Scope.CANDIDATE && index < write.ids().length; index++) {
+            for (int index = 0;
+                    write.scope() == Scope.CANDIDATE && write.expiry() == null && index < write.ids().length;
+                    index++) {
                 generationByCandidate[write.ids()[index]] = write.generations()[index];
             }
         }
@@ -97,7 +103,7 @@ final class FeatureWriter {
                 recordWrite(bulkWriter
                         .writeRows(rows)
                         .thenApply(revisions -> new RowWrite(
-                                scope, ids, new int[ids.length], revisions[0], null, BenchClock.getSeconds())));
+                                scope, ids, new int[ids.length], revisions[0], null, BenchClock.getSeconds(), null)));
             }
         };
         // These threads block on the store, whose client needs the common pool to open a connection.
@@ -119,8 +125,7 @@ final class FeatureWriter {
         }
         RowPacker packer = new RowPacker(features);
         RandomGenerator random = Seeds.createRandom(plan.workload().seed(), "updates", plan.trialIndex());
-        double tickSeconds = Math.clamp(
-                UPDATE_BATCH_SIZE / traffic.featureUpdatesPerSecond(), TICK_SECONDS, MAX_UPDATE_TICK_SECONDS);
+        double tickSeconds = computeTickSeconds(traffic.featureUpdatesPerSecond());
         double dueCount = 0;
         for (double second = -traffic.warmupSeconds(); second < traffic.getDurationSeconds(); second += tickSeconds) {
             dueCount += traffic.featureUpdatesPerSecond() * tickSeconds;
@@ -136,6 +141,35 @@ final class FeatureWriter {
                 updateRows(ids, packer);
             }
         }
+    }
+
+    /** Creates each new candidate just after requests have begun to name it, and does not repeat a write that fails. */
+    void runCreations(CreationSchedule schedule, Traffic traffic, TrialClock clock) {
+        List<GeneratedFeature> features = dataset.getFeatures(Scope.CANDIDATE);
+        if (features.isEmpty()) {
+            return;
+        }
+        RowPacker packer = new RowPacker(features);
+        int ttlSeconds = schedule.getCandidates().ttlSeconds();
+        Map<String, Long> ttlByGroup = Map.of(Feature.DEFAULT_GROUP, (long) ttlSeconds);
+        double tickSeconds = computeTickSeconds(schedule.getCandidates().perSecond());
+        int nextId = schedule.getNextId(-traffic.warmupSeconds());
+        for (double second = -traffic.warmupSeconds(); clock.waitForSecond(second); second += tickSeconds) {
+            int[] ids = IntStream.range(nextId, schedule.getNextId(second)).toArray();
+            if (ids.length > 0) {
+                List<EntityWrite> rows = Arrays.stream(ids)
+                        .mapToObj(id -> new EntityWrite(
+                                id, List.of(packCandidate(packer, id, 0)), EntityEvent.NO_EVENT_TIME, ttlByGroup))
+                        .toList();
+                RowWrite.Expiry expiry = new RowWrite.Expiry(BenchClock.getSeconds(), ttlSeconds);
+                recordWrite(submitRows(rows, ids, new int[ids.length], null, expiry));
+                nextId += ids.length;
+            }
+        }
+    }
+
+    private static double computeTickSeconds(double rowsPerSecond) {
+        return Math.clamp(UPDATE_BATCH_SIZE / rowsPerSecond, TICK_SECONDS, MAX_UPDATE_TICK_SECONDS);
     }
 
     /** Submits the writes of {@code event} on schedule, and does not repeat those that fail. */
@@ -230,7 +264,7 @@ final class FeatureWriter {
             generations[index] = ++generationByCandidate[ids[index]];
             rows.add(new EntityWrite(ids[index], List.of(packCandidate(packer, ids[index], generations[index]))));
         }
-        recordWrite(submitRows(rows, ids, generations, null));
+        recordWrite(submitRows(rows, ids, generations, null, null));
     }
 
     private synchronized CompletableFuture<RowWrite> backfillRows(
@@ -248,7 +282,7 @@ final class FeatureWriter {
         }
         int[] generations =
                 Arrays.stream(ids).map(id -> generationByCandidate[id]).toArray();
-        CompletableFuture<RowWrite> write = submitRows(rows, ids, generations, group);
+        CompletableFuture<RowWrite> write = submitRows(rows, ids, generations, group, null);
         recordWrite(write);
         return write;
     }
@@ -258,7 +292,11 @@ final class FeatureWriter {
     }
 
     private CompletableFuture<RowWrite> submitRows(
-            List<EntityWrite> rows, int[] ids, int[] generations, @Nullable String addedGroup) {
+            List<EntityWrite> rows,
+            int[] ids,
+            int[] generations,
+            @Nullable String addedGroup,
+            RowWrite.@Nullable Expiry expiry) {
         PendingWrite write = store.submitRows(Scope.CANDIDATE, rows);
         long firstRevision = write.firstRevision();
         return write.applied()
@@ -267,7 +305,7 @@ final class FeatureWriter {
                 .orTimeout(ACKNOWLEDGEMENT_TIMEOUT_SECONDS, SECONDS)
                 .exceptionally(_ -> Double.POSITIVE_INFINITY)
                 .thenApply(appliedAt ->
-                        new RowWrite(Scope.CANDIDATE, ids, generations, firstRevision, addedGroup, appliedAt));
+                        new RowWrite(Scope.CANDIDATE, ids, generations, firstRevision, addedGroup, appliedAt, expiry));
     }
 
     private synchronized void recordWrite(CompletableFuture<RowWrite> write) {

@@ -4,13 +4,16 @@ import static io.trimfan.bench.workload.Ranges.checkAtLeast;
 import static io.trimfan.bench.workload.Ranges.checkRange;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests and feature updates of a workload. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 public record Traffic(
         @JsonSetter(nulls = Nulls.FAIL) CountRange candidatesPerRequest,
         double candidateZipfExponent,
@@ -22,7 +25,27 @@ public record Traffic(
         List<Phase> phases,
 
         double featureUpdatesPerSecond,
-        double unknownCandidateFraction) {
+        double unknownCandidateFraction,
+        @Nullable NewCandidates newCandidates) {
+
+    /**
+     * Candidates that are created during the traffic, and expire.
+     *
+     * @param requestFraction the share of requested IDs that name them
+     */
+    public record NewCandidates(
+            @JsonProperty(required = true) double perSecond,
+            @JsonProperty(value = "ttl_s", required = true) int ttlSeconds,
+            @JsonProperty(required = true) double requestFraction) {
+        /** The limit for one trial, with its warm-up. */
+        public static final int MAX_COUNT = 1 << 24;
+
+        public NewCandidates {
+            checkRange("new_candidates.per_second", perSecond, 1, 100_000);
+            checkRange("new_candidates.ttl_s", ttlSeconds, 1, 86_400);
+            checkRange("new_candidates.request_fraction", requestFraction, 0, 1);
+        }
+    }
 
     /** An inclusive range. */
     public record CountRange(int min, int max) {
@@ -58,6 +81,15 @@ public record Traffic(
         checkAtLeast("the length of phases", phases.size(), 1);
         checkAtLeast("feature_updates_per_second", featureUpdatesPerSecond, 0);
         checkRange("unknown_candidate_fraction", unknownCandidateFraction, 0, 1);
+        if (newCandidates != null) {
+            double seconds = warmupSeconds
+                    + phases.stream().mapToDouble(Phase::durationSeconds).sum();
+            checkRange(
+                    "the number of new candidates",
+                    (long) (newCandidates.perSecond() * seconds),
+                    0,
+                    NewCandidates.MAX_COUNT - 1);
+        }
     }
 
     /** Returns the length of all phases, without the warm-up. */
@@ -92,6 +124,7 @@ public record Traffic(
                 newWarmupSeconds,
                 newPhases,
                 featureUpdatesPerSecond,
-                unknownCandidateFraction);
+                unknownCandidateFraction,
+                newCandidates);
     }
 }

@@ -59,6 +59,11 @@ public record Workload(
         checkAtLeast("root_cache_megabytes", rootCacheMegabytes, 0);
         for (Event event : events) {
             checkAtLeast("at_s", event.atSeconds(), 0);
+            if (event instanceof Event.Canary canary && canary.newFeatures() && traffic.newCandidates() != null) {
+                throw invalidArgument(
+                        "the canary with at_s=%s has new_features, which the traffic's new_candidates would lack",
+                        canary.atSeconds());
+            }
             if (event instanceof Event.Rollout rollout) {
                 checkRange("model", rollout.model(), 0, Math.min(models.size(), partitionCount) - 1);
             } else if (event instanceof Event.Fault fault) {

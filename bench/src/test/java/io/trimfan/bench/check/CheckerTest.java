@@ -67,7 +67,7 @@ class CheckerTest {
             new VersionDerivation("2", "1", new Event.Canary(0, 0, 50, 3, 0, true));
 
     private final Dataset dataset = new Dataset(WORKLOAD);
-    private final RequestGenerator requests = new RequestGenerator(WORKLOAD);
+    private final RequestGenerator requests = new RequestGenerator(WORKLOAD, 0);
     private final ModelGenerator models = new ModelGenerator(dataset);
     private final List<GeneratedFeature> addedFeatures = models.deriveVersion(CANARY);
     private Checker checker = createChecker(WORKLOAD, List.of());
@@ -272,7 +272,7 @@ class CheckerTest {
     }
 
     private GeneratedRequest getRequest() {
-        return requests.generateRequest(requestNumber, requests.getPopularityEpoch(time));
+        return requests.generateRequest(requestNumber, time);
     }
 
     /** Returns a correct response from the rows of one write, in which partition 0 runs {@code version}. */
@@ -368,7 +368,7 @@ class CheckerTest {
                 .toArray();
         int[] generations =
                 Arrays.stream(ids).map(_ -> getGeneration(firstRevision)).toArray();
-        return new RowWrite(scope, ids, generations, firstRevision, addedGroup, appliedAt);
+        return new RowWrite(scope, ids, generations, firstRevision, addedGroup, appliedAt, null);
     }
 
     private static RolloutStep createStep(String action, double time, Deployment deployment) {

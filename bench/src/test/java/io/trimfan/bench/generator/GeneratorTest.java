@@ -56,10 +56,10 @@ class GeneratorTest {
                 .isEqualTo(new ModelGenerator(new Dataset(TestWorkloads.SMALL))
                         .getModel(1, "1")
                         .toArtifact());
-        RequestGenerator generator = new RequestGenerator(TestWorkloads.EVERY_TYPE);
-        assertThat(new RequestGenerator(TestWorkloads.EVERY_TYPE).generateRequest(7, 0))
+        RequestGenerator generator = new RequestGenerator(TestWorkloads.EVERY_TYPE, 0);
+        assertThat(new RequestGenerator(TestWorkloads.EVERY_TYPE, 0).generateRequest(7, 0))
                 .isEqualTo(generator.generateRequest(7, 0))
-                .isNotEqualTo(generator.generateRequest(7, 1));
+                .isNotEqualTo(generator.generateRequest(7, 3));
     }
 
     @ParameterizedTest

@@ -41,6 +41,7 @@ class WorkloadTest {
             "min": 900           | "min": 901               | max=900, expected at least 901
             "from": "root",      | ''                       | from
             "action": "pause"    | "action": "freeze"       | freeze
+            "deadline_ms": 120,  | "deadline_ms": 120, "new_candidates": {"per_second": 1, "ttl_s": 1, "request_fraction": 1}, | has new_features
             """)
     void invalidWorkloadNamesTheCause(String original, String replacement, String expectedMessage) throws IOException {
         String json = Files.readString(DIRECTORY.resolve("faults.json")).replace(original, replacement);
