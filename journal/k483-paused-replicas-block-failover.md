@@ -10,4 +10,4 @@ since that was ejected.
 
 **Test.** `FaultScenarioTest.callFailsOverToAStaleLeafIfTheCurrentOnesArePaused`.
 
-**Cost.** If the only current replica is silent for about 40 ms, a stale one answers. Pauses of 60 to 300 ms gave 6 to 30 such responses at 100 requests per second.
+**Cost.** If the only current replica is silent for about 40 ms, a stale one answers, until [its version is refused](withdrawn-versions.md). Pauses of 60 to 300 ms gave 6 to 30 such responses at 100 requests per second.

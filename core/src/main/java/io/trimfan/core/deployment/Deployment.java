@@ -60,6 +60,13 @@ public record Deployment(
         return canary != null && canary.includesLeaf(leafId) ? canary.version() : stableVersion;
     }
 
+    /** Whether {@code version} is not stable, a rollback target or the leaf's canary. */
+    public boolean isWithdrawnVersion(String version, String leafId) {
+        return !version.equals(stableVersion)
+                && !previousVersions.contains(version)
+                && !version.equals(selectVersion(leafId));
+    }
+
     /** Returns the version that the leaf keeps loaded, so that its next rollback is immediate. */
     public @Nullable String selectRollbackVersion(String leafId) {
         if (!selectVersion(leafId).equals(stableVersion)) {

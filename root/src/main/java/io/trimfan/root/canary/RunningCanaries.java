@@ -31,9 +31,8 @@ public final class RunningCanaries {
                                 !stableVersionByModel.containsKey(model)));
             }
         }
-        deploymentByModel = deployments.stream()
-                .filter(deployment -> !deployment.listVersionsInUse().isEmpty())
-                .collect(toUnmodifiableMap(Deployment::model, deployment -> deployment));
+        deploymentByModel =
+                deployments.stream().collect(toUnmodifiableMap(Deployment::model, deployment -> deployment));
         // In this order, a request that no longer sees a promoted canary sees it as stable.
         stableVersionByModel =
                 deployments.stream().collect(toUnmodifiableMap(Deployment::model, Deployment::stableVersion));
@@ -49,13 +48,10 @@ public final class RunningCanaries {
                         Maps.transformValues(canaries, canary -> new CanaryAssignment(canary, userId, requestId)));
     }
 
-    /** Whether {@code model} is deployed, and {@code version} is not stable, a rollback target or the leaf's canary. */
+    /** Whether the last known deployment of {@code model} has {@linkplain Deployment#isWithdrawnVersion withdrawn} the version. */
     public boolean isWithdrawnVersion(String model, String version, String leafId) {
         Deployment deployment = deploymentByModel.get(model);
-        return deployment != null
-                && !version.equals(deployment.stableVersion())
-                && !deployment.previousVersions().contains(version)
-                && !version.equals(deployment.selectVersion(leafId));
+        return deployment != null && deployment.isWithdrawnVersion(version, leafId);
     }
 
     public boolean isStableVersion(String model, String version) {

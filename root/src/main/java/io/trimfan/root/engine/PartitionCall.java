@@ -172,8 +172,9 @@ final class PartitionCall implements Attempt.Listener {
 
     @Override
     public void onReply(Attempt attempt, ScoreReply reply, Signature modelSignature) {
-        if (!target.acceptsModel(reply.model())) {
-            // The partition was reassigned while the frame was on its way.
+        if (!target.acceptsModel(reply.model())
+                || !isPermitted(attempt.getConnection(), reply.model(), reply.version())) {
+            // The partition was reassigned, or the version withdrawn, while the frame was on its way.
             onFailure(Reason.UNAVAILABLE);
             return;
         }
@@ -327,7 +328,17 @@ final class PartitionCall implements Attempt.Listener {
                 return false;
             }
         }
-        return attempts.size() < MAX_ATTEMPT_COUNT && target.acceptsConnection(connection);
+        Announcement version = target.selectVersion(connection);
+        return attempts.size() < MAX_ATTEMPT_COUNT
+                && target.acceptsConnection(connection)
+                && isPermitted(connection, version.model(), version.version());
+    }
+
+    private boolean isPermitted(LeafConnection connection, String model, String version) {
+        return context.engine()
+                .view()
+                .getPermittedVersions()
+                .isPermitted(model, version, connection.getLeafId(), version.equals(target.getUserVersion()));
     }
 
     private @Nullable Attempt findLatestPendingAttempt() {

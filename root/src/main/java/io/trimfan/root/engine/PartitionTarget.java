@@ -62,7 +62,7 @@ record PartitionTarget(
     }
 
     /**
-     * Prefers a replica with the user's version, then one with a current version of the assigned model. Any other's scores are better than none.
+     * Prefers a replica with the user's version, then one with a current version of the assigned model. Any other that {@code filter} admits comes last.
      *
      * @param isFirstAttempt whether an ejected replica keeps that preference. Later attempts must reach one that answers.
      */

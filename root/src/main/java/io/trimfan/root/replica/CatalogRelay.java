@@ -48,6 +48,7 @@ public final class CatalogRelay {
         nextPollNanos = nowNanos + REQUEST_INTERVAL_NANOS;
         boolean connected = registryConnected.getAsBoolean();
         if (connected) {
+            view.getPermittedVersions().recordRegistryConnection(nowNanos);
             confirmedNanos = nowNanos;
             knownVersion = "";
             // The registry counts as connected shortly before its state reaches the view.

@@ -42,6 +42,7 @@ public final class ClusterView {
     private final Map<String, AtomicDouble> frameSizeRatios = new ConcurrentHashMap<>();
     private final Map<String, SlowReplicas> slowReplicas = new ConcurrentHashMap<>();
     private final TrafficClock trafficClock;
+    private final PermittedVersions permittedVersions;
     private final Map<String, ByteBudget> byteBudgets = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
@@ -61,6 +62,7 @@ public final class ClusterView {
     public ClusterView(LongSupplier clock) {
         this.clock = clock;
         trafficClock = new TrafficClock(clock.getAsLong());
+        permittedVersions = new PermittedVersions(clock);
         registryState = new ClusterState("", Catalog.EMPTY, Topology.EMPTY, Map.of(), List.of());
         requiredGroups = new RequiredGroups(List.of(), List.of(), clock.getAsLong());
     }
@@ -134,6 +136,7 @@ public final class ClusterView {
 
     @GuardedBy("this")
     private void publishRecords() {
+        permittedVersions.updateDeployments(records.getTopology(), records.getDeployments());
         topology = records.getTopology();
         canaries.updateDeployments(records.getDeployments());
         listeners.forEach(Runnable::run);
@@ -183,6 +186,10 @@ public final class ClusterView {
 
     public RunningCanaries getCanaries() {
         return canaries;
+    }
+
+    public PermittedVersions getPermittedVersions() {
+        return permittedVersions;
     }
 
     public Topology getTopology() {

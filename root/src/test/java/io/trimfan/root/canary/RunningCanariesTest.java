@@ -6,12 +6,9 @@ import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunningCanariesTest {
     @Test
-    @ExpectedToFail(
-            "K522: no version of an undeployed model counts as withdrawn, so that it serves while its successor loads")
     void versionStaysWithdrawnAfterItsModelIsUndeployed() {
         ChangeRequest change = ChangeRequest.of("test", "");
         RunningCanaries canaries = new RunningCanaries();

@@ -78,8 +78,10 @@ final class SimulatedRegistry {
                 deployment -> Maps.toMap(
                         deployment.listVersionsInUse(),
                         version -> getDigest(new ModelVersion(deployment.model(), version))));
+        // Like ClusterWatcher, which reads only the deployments of assigned models.
+        Map<String, Deployment> assigned = Maps.filterKeys(deployments, topology.modelByPartition()::containsValue);
         return new ClusterState(
-                CLUSTER_ID, catalog, topology, deployments, List.copyOf(leaves.values()), digests, List.of());
+                CLUSTER_ID, catalog, topology, assigned, List.copyOf(leaves.values()), digests, List.of());
     }
 
     String getDigest(ModelVersion name) {
