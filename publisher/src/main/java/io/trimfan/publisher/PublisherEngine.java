@@ -1,5 +1,6 @@
 package io.trimfan.publisher;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.Gauge;
@@ -38,7 +39,10 @@ import org.slf4j.LoggerFactory;
 public final class PublisherEngine {
     private static final Logger logger = LoggerFactory.getLogger(PublisherEngine.class);
 
-    /** A feed with an older proof does not work. The same lag makes a standby replace an active publisher that still answers. */
+    /** Less than a silent peer takes to be replaced, so a standby that is cut off from everything notices its feed first. */
+    private static final long MAX_FEED_AGE_NANOS = MILLISECONDS.toNanos(1250);
+
+    /** This lag makes a standby replace an active publisher that still answers. */
     private static final long MAX_PROOF_LAG_NANOS = SECONDS.toNanos(3);
 
     private final Scheduler scheduler;
@@ -88,6 +92,7 @@ public final class PublisherEngine {
                 table,
                 settings.credentials(),
                 new PublisherStatus(instanceId, false, false, History.EMPTY),
+                settings.maxBlockOrdinalCount(),
                 meterRegistry);
         directory =
                 new PublisherDirectory(connector, settings.credentials(), settings.nodeId(), true, this::followPeers);
@@ -156,7 +161,7 @@ public final class PublisherEngine {
 
     private boolean isFeedRecent() {
         return source.feed().getLogs().stream()
-                .anyMatch(log -> log.hasProof() && scheduler.getNanoTime() - log.getEndNanos() < MAX_PROOF_LAG_NANOS);
+                .anyMatch(log -> log.hasProof() && scheduler.getNanoTime() - log.getEndNanos() < MAX_FEED_AGE_NANOS);
     }
 
     /** Whether this publisher could continue every shard without a comparison, and advance one of them by far. */

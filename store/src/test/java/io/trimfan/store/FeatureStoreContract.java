@@ -39,6 +39,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -538,6 +539,40 @@ public abstract class FeatureStoreContract {
         assertThat(sample).hasSize(900).extracting(Row::getRevision).doesNotHaveDuplicates();
         assertThat(sample).filteredOn(row -> row.hasGroup("backfilled")).hasSizeBetween(350, 550);
         assertThat(awaitResult(store.sampleRows(USER, 10))).isEmpty();
+    }
+
+    @Test
+    void pagesOfIdsAndTheirReportedRowsHaveEveryCandidate() {
+        int candidateCount = 3 * IdPage.SIZE;
+        long[] revisions =
+                awaitResult(store.writeRows(CANDIDATE, createWrites(-5, candidateCount, createGroup("tags", 1))));
+        awaitResult(store.writeRows(
+                USER, createWrites(candidateCount, 10, packValues(Feature.of("age", USER, ValueType.INT32), 30))));
+        RecordingListener listener = new RecordingListener(store.getShardCount());
+        store.subscribe(listener);
+        IntStream.range(0, store.getShardCount())
+                .forEach(shard -> listener.awaitProof(LongStream.iterate(0, id -> id + 1)
+                        .filter(id -> new EntityKey(CANDIDATE, id).computeShard(store.getShardCount()) == shard)
+                        .findFirst()
+                        .orElseThrow()));
+
+        long[] listedRevisions = new long[candidateCount];
+        for (int shard = 0; shard < store.getShardCount(); shard++) {
+            for (String cursor = IdPage.FIRST_CURSOR; cursor != null; ) {
+                IdPage page = awaitResult(store.listIds(CANDIDATE, shard, cursor));
+                for (int start = 0; start < page.ids().length; start += 1000) {
+                    long[] ids = Arrays.copyOfRange(page.ids(), start, Math.min(page.ids().length, start + 1000));
+                    List<RowRead> reads = awaitResult(store.fetchReportedRows(CANDIDATE, ids));
+                    for (int index = 0; index < ids.length; index++) {
+                        listedRevisions[(int) ids[index] + 5] =
+                                reads.get(index).row().getRevision();
+                    }
+                }
+                cursor = page.nextCursor();
+            }
+        }
+
+        assertThat(listedRevisions).isEqualTo(revisions);
     }
 
     @Test

@@ -28,13 +28,12 @@ final class PassSender implements FrameSink {
     /** A block takes a millisecond or two, which is how long the table's writer and the thread's other subscribers wait. */
     private static final int MAX_BLOCK_BYTES = 128 << 10;
 
-    private static final int MAX_BLOCK_ORDINAL_COUNT = 2048;
-
     private static final long[] NO_PROOFS = {};
 
     private final Link link;
     private final RowTable table;
     private final SubscriptionRequest request;
+    private final int maxBlockOrdinalCount;
     private final Counter sentBytes;
     private final BlockEncoder encoder;
     private final BitSet forkedOrdinals;
@@ -52,7 +51,8 @@ final class PassSender implements FrameSink {
     private boolean closed;
     private long unacknowledgedBytes;
 
-    PassSender(Link link, RowTable table, SubscriptionRequest request, Counter sentBytes) {
+    PassSender(Link link, RowTable table, SubscriptionRequest request, int maxBlockOrdinalCount, Counter sentBytes) {
+        this.maxBlockOrdinalCount = maxBlockOrdinalCount;
         this.link = link;
         this.table = table;
         this.request = request;
@@ -157,7 +157,7 @@ final class PassSender implements FrameSink {
         encoder.startBlock(knownBatch, position.passBatch(), link.getScheduler().getNanoTime());
         int ordinal = findNextOrdinal(position.nextOrdinal());
         for (int count = 0;
-                ordinal != BatchIndex.NONE && count < MAX_BLOCK_ORDINAL_COUNT && encoder.getSize() < MAX_BLOCK_BYTES;
+                ordinal != BatchIndex.NONE && count < maxBlockOrdinalCount && encoder.getSize() < MAX_BLOCK_BYTES;
                 count++) {
             encoder.addOrdinal(ordinal, forkedOrdinals.get(ordinal));
             if (isRepairing) {

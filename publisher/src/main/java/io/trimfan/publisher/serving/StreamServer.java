@@ -19,13 +19,20 @@ import org.jspecify.annotations.Nullable;
 public final class StreamServer {
     private final RowTable table;
     private final Handshake handshake;
+    private final int maxBlockOrdinalCount;
     private final MeterRegistry meterRegistry;
     private final List<SubscriberSession> sessions = new CopyOnWriteArrayList<>();
     private final AtomicInteger subscriptionCount = new AtomicInteger();
     private volatile PublisherStatus status;
     private volatile String clusterId = "";
 
-    public StreamServer(RowTable table, Credentials credentials, PublisherStatus status, MeterRegistry meterRegistry) {
+    public StreamServer(
+            RowTable table,
+            Credentials credentials,
+            PublisherStatus status,
+            int maxBlockOrdinalCount,
+            MeterRegistry meterRegistry) {
+        this.maxBlockOrdinalCount = maxBlockOrdinalCount;
         this.table = table;
         handshake = new Handshake(credentials);
         this.status = status;
@@ -84,7 +91,7 @@ public final class StreamServer {
                 "trimfan.publisher.sent.bytes",
                 "content",
                 request.content().name().toLowerCase(Locale.ROOT));
-        return new PassSender(link, table, request, sentBytes);
+        return new PassSender(link, table, request, maxBlockOrdinalCount, sentBytes);
     }
 
     void addSession(SubscriberSession session) {

@@ -158,6 +158,7 @@ final class AuthorizationTest {
                 new Request.ReadChanges(Request.ReadChanges.NO_INDEX),
                 new Request.ReadLayout(1),
                 new Request.SampleIds(Scope.CANDIDATE, 1),
+                new Request.ListIds(0, Scope.CANDIDATE, null),
                 new Request.Scan(),
                 new Request.Write(TestRows.createBatch(new UUID(1, 2), 0, 0, TestRows.createWrite(1, 1))
                         .encode()));

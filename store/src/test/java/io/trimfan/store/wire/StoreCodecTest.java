@@ -100,6 +100,7 @@ final class StoreCodecTest {
                 new Request.ReadLayout(number),
                 new Request.SampleIds(Scope.CANDIDATE, (int) number),
                 new Request.Write(bytes),
+                new Request.ListIds(number, Scope.CANDIDATE, flag ? null : Long.valueOf(number)),
                 new Request.Scan(),
                 new Reply.Failure(Code.TOO_LARGE, "größe"),
                 new Reply.Status(

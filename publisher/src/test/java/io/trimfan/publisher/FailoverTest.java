@@ -1,0 +1,132 @@
+package io.trimfan.publisher;
+
+import static io.trimfan.publisher.SimulatedStore.CONTENT;
+import static io.trimfan.publisher.SimulatedStore.EMBEDDING;
+import static io.trimfan.publisher.SimulatedStore.NEVER;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.publisher.SimulatedCluster.Publisher;
+import io.trimfan.publisher.SimulatedNetwork.Node;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Three publishers, of which one is active. */
+final class FailoverTest {
+    private static final int ENTITY_COUNT = 2000;
+
+    private final SimulatedCluster cluster = new SimulatedCluster(2, ENTITY_COUNT, 3);
+    private final SimulatedNetwork network = cluster.network;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+    enum Fault {
+        CRASH(1_700, (node, isOn) -> node.crash()),
+        PAUSE(3_700, Node::setPaused),
+        ISOLATION(3_700, (node, isOn) -> node.isolated = isOn),
+        STORE_ISOLATION(4_500, (node, isOn) -> node.isolatedFromStore = isOn);
+
+        final long maxProofAgeMillis;
+        final BiConsumer<Node, Boolean> action;
+
+        Fault(long maxProofAgeMillis, BiConsumer<Node, Boolean> action) {
+            this.maxProofAgeMillis = maxProofAgeMillis;
+            this.action = action;
+        }
+    }
+
+    @BeforeEach
+    void loadSubscribers() {
+        for (int count = 0; count < 6; count++) {
+            cluster.addIndex();
+            cluster.addTable(EMBEDDING);
+        }
+        cluster.startPublishers();
+        cluster.checkConvergence(2_000);
+    }
+
+    @Test
+    void onlyOnePublisherReadsTheStoreAndAllServe() {
+        assertThat(cluster.store.fetchedRowCount).isEqualTo(ENTITY_COUNT);
+        assertThat(cluster.publishers).allMatch(publisher -> publisher.readMeter("subscriptions") > 0);
+        assertThat(cluster.getActivePublisher().readMeter("subscriptions")).isLessThan(12);
+    }
+
+    @Test
+    void everyPublisherDeliversABatchAtAboutTheSameTime() {
+        cluster.store.writeGroups(1, NEVER, CONTENT);
+        network.runUntil(() -> cluster.tables.stream().anyMatch(table -> table.rowCount > ENTITY_COUNT), 1_000);
+        network.runUntil(() -> cluster.tables.stream().allMatch(table -> table.rowCount > ENTITY_COUNT), 10);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void standbyTakesOverWithoutReloading(Fault fault) {
+        Publisher original = cluster.getActivePublisher();
+        cluster.setWriteRate(40);
+        network.runForMillis(1_100);
+        fault.action.accept(original.node(), true);
+        network.runForMillis(10_000);
+        if (fault == Fault.CRASH) {
+            cluster.startPublisher(original.index());
+        } else {
+            fault.action.accept(original.node(), false);
+        }
+        network.runForMillis(2_000);
+        cluster.checkConvergence(5_000);
+
+        assertThat(cluster.getActivePublisher().index()).isNotEqualTo(original.index());
+        assertThat(cluster.getActivePublisher().readMeter("epoch")).isEqualTo(2);
+        assertThat(cluster.getActivePublisher().readMeter("comparisons")).isZero();
+        assertThat(cluster.indexes)
+                .allSatisfy(index ->
+                        assertThat(index.maxProofAgeNanos).isLessThan(MILLISECONDS.toNanos(fault.maxProofAgeMillis)));
+        assertThat(cluster.tables)
+                .allSatisfy(
+                        table -> assertThat(table.rowCount + table.copyCount).isLessThan(ENTITY_COUNT + 600));
+    }
+
+    @Test
+    void standbyThatIsCutOffFromEverythingDoesNotTakeOver() {
+        Publisher active = cluster.getActivePublisher();
+        Node standby = cluster.publishers[(active.index() + 1) % 3].node();
+        standby.isolated = true;
+        standby.isolatedFromStore = true;
+        network.runForMillis(10_000);
+        standby.isolated = false;
+        standby.isolatedFromStore = false;
+        cluster.checkConvergence(5_000);
+        assertThat(cluster.getActivePublisher()).isEqualTo(active);
+    }
+
+    @Test
+    void forkOfTwoActivePublishersIsRepairedByItsDifference() {
+        Publisher original = cluster.getActivePublisher();
+        Publisher standby = cluster.publishers[(original.index() + 1) % 3];
+        standby.node().isolated = true;
+        network.runUntil(standby::isActive, 5_000);
+        LongStream.range(0, 50).forEach(id -> cluster.store.writeGroups(id, NEVER, CONTENT));
+        network.runForMillis(2_000);
+        standby.node().isolated = false;
+        cluster.checkConvergence(5_000);
+        assertThat(cluster.getActivePublisher()).isEqualTo(standby);
+        assertThat(cluster.tables)
+                .allSatisfy(table -> assertThat(table.rowCount).isBetween(ENTITY_COUNT + 100L, ENTITY_COUNT + 150L));
+    }
+
+    @Test
+    void indexLosesTheRowsThatWereDeletedWhileEveryPublisherWasDown() {
+        List.of(cluster.publishers).forEach(publisher -> publisher.node().crash());
+        LongStream.range(0, ENTITY_COUNT / 2).forEach(cluster.store::deleteEntity);
+        network.runForMillis(70_000);
+        assertThat(cluster.tables.getFirst().subscription.isConnected()).isFalse();
+        cluster.startPublishers();
+        cluster.checkConvergence(2_000);
+        assertThat(cluster.tables.getFirst().subscription.isConnected()).isTrue();
+        assertThat(cluster.indexes.getFirst().entryById).hasSize(ENTITY_COUNT / 2);
+    }
+}
