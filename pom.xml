@@ -231,6 +231,11 @@
         <version>1.5.1</version>
       </dependency>
       <dependency>
+        <groupId>org.tribuo</groupId>
+        <artifactId>tribuo-util-onnx</artifactId>
+        <version>4.3.2</version>
+      </dependency>
+      <dependency>
         <groupId>com.microsoft.onnxruntime</groupId>
         <artifactId>onnxruntime</artifactId>
         <version>1.32.0</version>

@@ -24,6 +24,16 @@
       <artifactId>commons-compress</artifactId>
     </dependency>
     <dependency>
+      <!-- Only for its classes generated from onnx.proto. -->
+      <groupId>org.tribuo</groupId>
+      <artifactId>tribuo-util-onnx</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.microsoft.onnxruntime</groupId>
+      <artifactId>onnxruntime</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.trimfan</groupId>
       <artifactId>trimfan-core</artifactId>
       <version>${project.version}</version>
@@ -37,14 +47,17 @@
       <plugin>
         <!-- The scorers are tested as a leaf compiles them, at each vector width. -->
         <artifactId>maven-surefire-plugin</artifactId>
-        <configuration><argLine>${leaf.options}</argLine></configuration>
+        <configuration>
+          <argLine>${leaf.options}</argLine>
+          <environmentVariables><ORT_DISABLE_TELEMETRY>1</ORT_DISABLE_TELEMETRY></environmentVariables>
+        </configuration>
         <executions>
           <execution>
             <id>256-bit-vectors</id>
             <goals><goal>test</goal></goals>
             <configuration>
               <argLine>${leaf.options} -XX:+IgnoreUnrecognizedVMOptions -XX:UseAVX=2</argLine>
-              <includes><include>**/CompiledModelTest.java</include></includes>
+              <includes><include>**/CompiledModelTest.java</include><include>**/CompiledProgramTest.java</include></includes>
               <reportNameSuffix>256-bit-vectors</reportNameSuffix>
             </configuration>
           </execution>
@@ -53,7 +66,7 @@
             <goals><goal>test</goal></goals>
             <configuration>
               <argLine>${leaf.options} -XX:MaxVectorSize=16</argLine>
-              <includes><include>**/CompiledModelTest.java</include></includes>
+              <includes><include>**/CompiledModelTest.java</include><include>**/CompiledProgramTest.java</include></includes>
               <reportNameSuffix>128-bit-vectors</reportNameSuffix>
             </configuration>
           </execution>

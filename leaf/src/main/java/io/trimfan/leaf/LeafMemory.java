@@ -70,6 +70,8 @@ public final class LeafMemory {
             case LINEAR, XGBOOST_JSON -> 32;
             case XGBOOST_UBJSON -> 64;
             case LIGHTGBM_TEXT -> Bytes.indexOf(content, CATEGORY_BITSET_KEY) < 0 ? 32 : 256;
+            // A few bytes can expand a tensor to any shape, so every graph gets a trial load.
+            case ONNX -> Integer.MAX_VALUE;
         };
     }
 

@@ -45,7 +45,12 @@ public record LinearModel(Signature signature, float bias, List<Term> terms, Lin
     }
 
     @Override
-    public LinearModel withLink(Link newLink) {
-        return new LinearModel(signature, bias, terms, newLink);
+    public String getLinkName() {
+        return link.function().toString();
+    }
+
+    @Override
+    public LinearModel withoutLink() {
+        return new LinearModel(signature, bias, terms, Link.IDENTITY);
     }
 }

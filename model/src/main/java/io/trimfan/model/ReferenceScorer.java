@@ -1,9 +1,11 @@
 package io.trimfan.model;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.model.network.Interpreter;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeInput;
@@ -18,13 +20,34 @@ import java.util.Map;
 public final class ReferenceScorer {
     private ReferenceScorer() {}
 
-    /** Returns the prediction for one candidate. {@code values} must hold every feature of the model's signature. */
+    /** Equals {@link #scoreOutputs} for a model with one output. */
     public static float scoreRow(Model model, Map<String, FeatureValue> values) {
-        double rawScore = switch (model) {
-            case LinearModel linear -> sumTerms(linear, values);
-            case TreeEnsemble ensemble -> sumTrees(ensemble, values);
+        float[] scores = scoreOutputs(model, values);
+        checkArgument(scores.length == 1, "model has %s outputs, expected 1", scores.length);
+        return scores[0];
+    }
+
+    /** Returns one candidate's prediction for each output. {@code values} must hold every feature of the model's signature. */
+    public static float[] scoreOutputs(Model model, Map<String, FeatureValue> values) {
+        return switch (model) {
+            case LinearModel linear -> new float[] {linear.link().apply(sumTerms(linear, values))};
+            case TreeEnsemble ensemble -> new float[] {ensemble.link().apply(sumTrees(ensemble, values))};
+            case MultiClassEnsemble ensemble -> scoreClasses(ensemble, values);
+            case Network network ->
+                Interpreter.computeOutputs(
+                        network.getProgram(), input -> input.readValue(getValue(values, input.feature())));
         };
-        return model.link().apply(rawScore);
+    }
+
+    private static float[] scoreClasses(MultiClassEnsemble ensemble, Map<String, FeatureValue> values) {
+        float[] scores = new float[ensemble.classes().size()];
+        for (int i = 0; i < scores.length; i++) {
+            scores[i] = scoreRow(ensemble.classes().get(i), values);
+        }
+        if (ensemble.usesSoftmax()) {
+            MultiClassEnsemble.applySoftmax(scores, 0, 1, scores.length);
+        }
+        return scores;
     }
 
     private static float sumTerms(LinearModel model, Map<String, FeatureValue> values) {

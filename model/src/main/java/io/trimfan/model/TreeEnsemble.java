@@ -39,7 +39,12 @@ public record TreeEnsemble(
     }
 
     @Override
-    public TreeEnsemble withLink(Link newLink) {
-        return new TreeEnsemble(signature, precision, inputs, baseScore, trees, newLink);
+    public String getLinkName() {
+        return link.function().toString();
+    }
+
+    @Override
+    public TreeEnsemble withoutLink() {
+        return new TreeEnsemble(signature, precision, inputs, baseScore, trees, Link.IDENTITY);
     }
 }

@@ -1,15 +1,14 @@
 package io.trimfan.model;
 
+import static io.trimfan.model.testing.ScoreAssertions.computeEqualScores;
+import static io.trimfan.model.testing.ScoreAssertions.computeVectorScores;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.core.column.ColumnBatch;
-import io.trimfan.core.column.PayloadBuilder;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.model.importer.ModelImporter;
 import io.trimfan.model.offline.FileScorer;
 import io.trimfan.model.testing.ModelFixture;
-import io.trimfan.model.vector.CompiledModel;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -17,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares imported models with the scores of XGBoost and LightGBM themselves. */
 @ParameterizedClass
-@MethodSource("io.trimfan.model.testing.ModelFixture#listSupportedFixtures")
+@MethodSource("io.trimfan.model.testing.ModelFixture#listImportableFixtures")
 class ModelFixtureTest {
     private final ModelFixture fixture;
     private final Model model;
@@ -41,17 +40,13 @@ class ModelFixtureTest {
     @Test
     void referenceScorerEqualsLibrary() throws IOException {
         Catalog catalog = fixture.readCatalog();
-        fixture.assertRawScores(FileScorer.scoreFile(model.withLink(Link.IDENTITY), catalog, fixture.getRowsFile()));
+        fixture.assertRawScores(FileScorer.scoreFile(model.withoutLink(), catalog, fixture.getRowsFile()));
         fixture.assertPredictions(FileScorer.scoreFile(model, catalog, fixture.getRowsFile()));
     }
 
     @Test
     void vectorScorerEqualsLibrary() throws IOException {
-        ColumnBatch batch = PayloadBuilder.buildBatch(model.getSignature(), fixture.readRows());
-        float[] scores = new float[batch.getRowCount()];
-        CompiledModel.compile(model.withLink(Link.IDENTITY)).createScorer().scoreBatch(batch, scores);
-        fixture.assertRawScores(scores);
-        CompiledModel.compile(model).createScorer().scoreBatch(batch, scores);
-        fixture.assertPredictions(scores);
+        fixture.assertRawScores(computeVectorScores(model.withoutLink(), fixture.readRows()));
+        fixture.assertPredictions(computeEqualScores(model, fixture.readRows()));
     }
 }

@@ -4,6 +4,9 @@ import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ImportOptions.StoredCategories;
 import io.trimfan.core.deployment.ImportOptions.Trees;
 import io.trimfan.core.deployment.ImportOptions.Zeros;
+import io.trimfan.model.importer.ModelImporter;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -41,6 +44,20 @@ final class ImportFlags {
             names = "--intact-categories",
             description = "XGBoost: confirm that the file's non-ASCII categories are those of training.")
     private boolean intactCategories;
+
+    @Option(
+            names = "--input-mapping",
+            paramLabel = "FILE",
+            description = "ONNX: which features each input reads, and how to fill nulls and fit ID lists (JSON).")
+    private @Nullable Path inputMappingFile;
+
+    /** Returns the content of {@code modelFile}, with any input mapping. */
+    byte[] readArtifact(Path modelFile) throws IOException {
+        byte[] artifact = ModelImporter.readArtifact(modelFile);
+        return inputMappingFile == null
+                ? artifact
+                : ModelImporter.attachInputMapping(artifact, ModelImporter.readArtifact(inputMappingFile));
+    }
 
     ImportOptions toOptions() {
         return new ImportOptions(trees, zeros, categoryColumns, storedCategories, intactCategories ? true : null);

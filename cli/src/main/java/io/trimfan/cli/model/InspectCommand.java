@@ -5,9 +5,12 @@ import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.model.Model;
+import io.trimfan.model.MultiClassEnsemble;
+import io.trimfan.model.Network;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.importer.Ambiguity;
 import io.trimfan.model.importer.ModelFormat;
+import io.trimfan.model.network.Program;
 import io.trimfan.model.offline.ModelResolver;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.TreeInput;
@@ -31,12 +34,17 @@ final class InspectCommand implements Callable<Integer> {
             List<String> features,
             ModelFormat format,
             String link,
+            @Nullable List<String> outputs,
             @Nullable TreeSummary trees,
+            @Nullable OperationCounts operations,
             List<String> ambiguities) {}
 
     /** A feature in {@code categoryValues} must hold the training data's categories, one in {@code categoryCodes} the numbers that the library trained on. */
     private record TreeSummary(
             int count, int leafCount, int maxDepth, List<String> categoryValues, List<String> categoryCodes) {}
+
+    /** The multiply-adds and other scalar operations of a network. */
+    private record OperationCounts(long perRequest, long perCandidate) {}
 
     @Mixin
     private ModelFileOptions files;
@@ -54,15 +62,29 @@ final class InspectCommand implements Callable<Integer> {
                 model.getSignature().getId(),
                 features.stream().map(Feature::name).toList(),
                 ModelFormat.detectFormat(artifact),
-                model.link().function().toString(),
-                model instanceof TreeEnsemble ensemble ? summarizeTrees(ensemble) : null,
+                model.getLinkName(),
+                model.getOutputNames().size() > 1 ? model.getOutputNames() : null,
+                switch (model) {
+                    case TreeEnsemble ensemble -> summarizeTrees(List.of(ensemble));
+                    case MultiClassEnsemble ensemble -> summarizeTrees(ensemble.classes());
+                    default -> null;
+                },
+                model instanceof Network network ? countOperations(network.getProgram()) : null,
                 resolver.getAmbiguities().stream().map(Ambiguity::toString).toList());
         output.printResult(summary, () -> printSummary(summary, features));
         return ExitCode.OK;
     }
 
-    private static TreeSummary summarizeTrees(TreeEnsemble ensemble) {
-        List<TreeNode> trees = ensemble.trees();
+    private static OperationCounts countOperations(Program program) {
+        return new OperationCounts(
+                Program.countOperations(program.requestStage()), Program.countOperations(program.candidateStage()));
+    }
+
+    /** {@code ensembles} have the same inputs. */
+    private static TreeSummary summarizeTrees(List<TreeEnsemble> ensembles) {
+        TreeEnsemble ensemble = ensembles.getFirst();
+        List<TreeNode> trees =
+                ensembles.stream().flatMap(member -> member.trees().stream()).toList();
         Predicate<TreeInput> isRecoded = input -> !(input.encoding() instanceof InputEncoding.Numeric);
         BitSet categoricalInputs = new BitSet();
         trees.forEach(tree -> collectCategoricalInputs(tree, categoricalInputs));
@@ -98,6 +120,14 @@ final class InspectCommand implements Callable<Integer> {
     private void printSummary(Summary summary, List<Feature> features) {
         output.printLine("Format:     %s", summary.format());
         output.printLine("Link:       %s", summary.link());
+        if (summary.outputs() != null) {
+            output.printLine("Outputs:    %s", String.join(", ", summary.outputs()));
+        }
+        OperationCounts operations = summary.operations();
+        if (operations != null) {
+            output.printLine(
+                    "Operations: %d per request, %d per candidate", operations.perRequest(), operations.perCandidate());
+        }
         TreeSummary trees = summary.trees();
         if (trees != null) {
             output.printLine(

@@ -2,7 +2,6 @@ package io.trimfan.cli.model;
 
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ImportOptions;
-import io.trimfan.model.importer.ModelImporter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +11,7 @@ import picocli.CommandLine.Parameters;
 
 /** The mixin of a command that reads a model and its catalog from files, without a cluster. */
 final class ModelFileOptions {
-    @Parameters(paramLabel = "FILE", description = "XGBoost JSON or UBJSON, LightGBM text, or linear JSON.")
+    @Parameters(paramLabel = "FILE", description = "XGBoost JSON or UBJSON, LightGBM text, ONNX, or linear JSON.")
     private Path modelFile;
 
     @Option(names = "--catalog", required = true, paramLabel = "FILE", description = "The feature definitions.")
@@ -26,7 +25,7 @@ final class ModelFileOptions {
     }
 
     byte[] readArtifact() throws IOException {
-        return ModelImporter.readArtifact(modelFile);
+        return importFlags.readArtifact(modelFile);
     }
 
     Catalog readCatalog() throws IOException {

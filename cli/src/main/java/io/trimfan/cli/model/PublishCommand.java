@@ -44,7 +44,7 @@ final class PublishCommand implements Callable<Integer> {
     @Parameters(
             index = "1",
             paramLabel = "FILE",
-            description = "XGBoost JSON or UBJSON, LightGBM text, or linear JSON.")
+            description = "XGBoost JSON or UBJSON, LightGBM text, ONNX, or linear JSON.")
     private Path file;
 
     @Option(names = "--version", required = true, paramLabel = "V", description = "The version to create.")
@@ -64,7 +64,7 @@ final class PublishCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        byte[] content = ModelImporter.readArtifact(file);
+        byte[] content = importFlags.readArtifact(file);
         try (RegistryClient client = cluster.connectRegistry()) {
             Catalog catalog = new CatalogAdmin(client).getCatalog();
             ModelAdmin admin = new ModelAdmin(client);
@@ -105,9 +105,13 @@ final class PublishCommand implements Callable<Integer> {
         }
         ModelResolver resolver = new ModelResolver(content, catalog, options);
         if (shouldVerify) {
-            return resolver.resolveModel(candidate -> verification.verifyModel(candidate, catalog));
+            return resolver.resolveModel(candidate -> {
+                ModelImporter.checkServable(candidate);
+                return verification.verifyModel(candidate, catalog);
+            });
         }
         Resolution resolution = resolver.resolveModel();
+        ModelImporter.checkServable(resolution.model());
         verification.checkMaySkip(ModelFormat.detectFormat(content));
         return resolution;
     }

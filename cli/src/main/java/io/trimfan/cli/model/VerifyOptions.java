@@ -1,6 +1,7 @@
 package io.trimfan.cli.model;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.model.Model;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code model publish} that check a model against predictions from training. */
@@ -26,9 +28,8 @@ final class VerifyOptions {
     @Option(
             names = "--verify-tolerance",
             paramLabel = "T",
-            defaultValue = "1e-6",
-            description = "The relative error that --verify accepts. Default: ${DEFAULT-VALUE}.")
-    private double tolerance;
+            description = "The relative error that --verify accepts. Default: 1e-6, or 1e-4 for ONNX.")
+    private @Nullable Double tolerance;
 
     @Option(
             names = "--no-verify",
@@ -46,7 +47,7 @@ final class VerifyOptions {
 
     /** Throws unless a model of {@code format} may be published without verification. */
     void checkMaySkip(ModelFormat format) {
-        if (format != ModelFormat.LINEAR && !declined) {
+        if (format.hasTrees() && !declined) {
             throw invalidArgument("a tree model's file does not record all that affects its scores, such as XGBoost's"
                     + " missing= parameter; pass --verify ROWS EXPECTED with some rows and the library's predictions"
                     + " for them, or --no-verify");
@@ -60,7 +61,8 @@ final class VerifyOptions {
         }
         int rowCount = 0;
         for (ScoreVerifier verifier : verifiers) {
-            rowCount += verifier.verifyScores(model, catalog, tolerance);
+            rowCount += verifier.verifyScores(
+                    model, catalog, requireNonNullElse(tolerance, ScoreVerifier.getDefaultTolerance(model)));
         }
         return rowCount;
     }

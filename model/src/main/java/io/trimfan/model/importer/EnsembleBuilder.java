@@ -9,6 +9,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
+import io.trimfan.model.FeatureElement;
 import io.trimfan.model.Link;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -127,6 +129,16 @@ final class EnsembleBuilder {
         trees.replaceAll(tree -> renumberInputs(tree, newIndexes));
         return new TreeEnsemble(
                 signature, precision, sortedIndexes.stream().map(inputs::get).toList(), baseScore, trees, link);
+    }
+
+    /** Returns the ensemble of one class, from that of all trees. */
+    static TreeEnsemble selectTrees(TreeEnsemble allTrees, IntPredicate isSelected, double baseScore) {
+        List<TreeNode> trees = IntStream.range(0, allTrees.trees().size())
+                .filter(isSelected)
+                .mapToObj(allTrees.trees()::get)
+                .toList();
+        return new TreeEnsemble(
+                allTrees.signature(), allTrees.precision(), allTrees.inputs(), baseScore, trees, allTrees.link());
     }
 
     private static List<FeatureElement> resolveColumns(List<ColumnInput> columnInputs, Catalog catalog) {

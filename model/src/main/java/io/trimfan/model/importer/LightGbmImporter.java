@@ -14,6 +14,8 @@ import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ImportOptions.StoredCategories;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.model.Link;
+import io.trimfan.model.Model;
+import io.trimfan.model.MultiClassEnsemble;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.InputEncoding.Numeric;
@@ -26,11 +28,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Imports the text model of LightGBM: the boosting types gbdt, goss, dart and rf, with constant or linear leaves. */
 final class LightGbmImporter {
-    private static final String BINARY_OBJECTIVE_PREFIX = "binary sigmoid:";
     private static final double THRESHOLD_TOLERANCE = 1e-6;
 
     private record InputKey(int column, Numeric encoding) {}
@@ -203,30 +205,44 @@ final class LightGbmImporter {
     }
 
     /** May be called once. */
-    TreeEnsemble buildEnsemble(Catalog catalog) {
+    Model buildModel(Catalog catalog) {
         String version = header.getString("version");
         if (!version.equals("v3") && !version.equals("v4")) {
             throw invalidArgument("LightGBM model has version '%.100s', expected 'v3' or 'v4'", version);
         }
-        Numbers.checkSingleOutput(header.getInt("num_class"), "num_class");
-        Numbers.checkSingleOutput(header.getInt("num_tree_per_iteration"), "num_tree_per_iteration");
+        int classCount = Numbers.checkClassCount(header.getInt("num_class"));
+        int treesPerIteration = Math.max(header.getInt("num_tree_per_iteration"), 1);
+        if (treesPerIteration != classCount) {
+            throw invalidArgument("num_tree_per_iteration is %d, expected num_class=%d", treesPerIteration, classCount);
+        }
         Numbers.checkLength(columnNames.size(), header.getInt("max_feature_idx") + 1, "feature_names");
         // A model trained with a custom objective function has no objective line, and predicts its raw score.
-        Link link = header.hasKey("objective") ? parseObjective(header.getString("objective")) : Link.IDENTITY;
+        String objective = header.hasKey("objective") ? header.getString("objective") : "custom";
+        boolean usesSoftmax = classCount > 1 && objective.equals("multiclass num_class:" + classCount);
+        Link link = usesSoftmax ? Link.IDENTITY : parseObjective(objective, classCount);
 
         document.forEachTree(
                 tree -> builder.addTree(() -> new LightGbmTreeReader(tree, builder, this::getInputIndex).readTree()));
         if (header.hasKey("average_output")) {
             // LightGBM's raw score of a random forest is the sum. Only the prediction averages.
-            link = new Link(link.function(), link.scale() / Math.max(builder.getTreeCount(), 1));
+            link = new Link(link.function(), link.scale() / Math.max(builder.getTreeCount() / classCount, 1));
         }
-        return builder.build(catalog, Precision.FLOAT64, 0, link);
+        TreeEnsemble allTrees = builder.build(catalog, Precision.FLOAT64, 0, link);
+        if (classCount == 1) {
+            return allTrees;
+        }
+        return new MultiClassEnsemble(
+                IntStream.range(0, classCount)
+                        .mapToObj(index -> EnsembleBuilder.selectTrees(allTrees, tree -> tree % classCount == index, 0))
+                        .toList(),
+                usesSoftmax);
     }
 
-    private static Link parseObjective(String objective) {
-        if (objective.startsWith(BINARY_OBJECTIVE_PREFIX)) {
-            double scale =
-                    LightGbmSection.parseDouble(objective.substring(BINARY_OBJECTIVE_PREFIX.length()), "sigmoid");
+    private static Link parseObjective(String objective, int classCount) {
+        String sigmoidPrefix =
+                classCount == 1 ? "binary sigmoid:" : "multiclassova num_class:%d sigmoid:".formatted(classCount);
+        if (objective.startsWith(sigmoidPrefix)) {
+            double scale = LightGbmSection.parseDouble(objective.substring(sigmoidPrefix.length()), "sigmoid");
             return new Link(Link.Function.SIGMOID, Numbers.checkFinite(scale, "sigmoid"));
         }
         return switch (objective) {

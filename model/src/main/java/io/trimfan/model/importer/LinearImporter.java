@@ -13,6 +13,7 @@ import io.trimfan.core.Json;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
+import io.trimfan.model.FeatureElement;
 import io.trimfan.model.LinearModel;
 import io.trimfan.model.Link;
 import java.util.ArrayList;

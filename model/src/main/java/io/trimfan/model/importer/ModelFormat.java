@@ -17,12 +17,16 @@ public enum ModelFormat {
     LINEAR,
     XGBOOST_JSON,
     XGBOOST_UBJSON,
-    LIGHTGBM_TEXT;
+    LIGHTGBM_TEXT,
+    ONNX;
 
     private static final int PREFIX_LENGTH = 1024;
     private static final Pattern LIGHTGBM_PREFIX = Pattern.compile("tree\\R");
     // An object whose first key starts with the type marker of its length.
     private static final Pattern UBJSON_PREFIX = Pattern.compile("\\{[iUIlL]");
+    // ModelProto: ir_version, then producer_name or a later field. Core ML has a message in field 2.
+    private static final Pattern ONNX_PREFIX =
+            Pattern.compile("\\x08[\\x01-\\x1F](\\x12(\\x00|[\\x01-\\x7F]\\w)|[\\x1A\\x22\\x28\\x32\\x3A\\x42])");
     private static final Pattern JSON_PREFIX = Pattern.compile("(\\xEF\\xBB\\xBF)?\\s*[{\\[]");
 
     public static ModelFormat detectFormat(byte[] artifact) {
@@ -36,11 +40,18 @@ public enum ModelFormat {
         if (JSON_PREFIX.matcher(prefix).lookingAt()) {
             return detectJsonFormat(artifact);
         }
+        if (ONNX_PREFIX.matcher(prefix).lookingAt()) {
+            return ONNX;
+        }
         throw createFormatError(UnsupportedFormats.describeFormat(prefix));
     }
 
     public boolean isXgboost() {
         return this == XGBOOST_JSON || this == XGBOOST_UBJSON;
+    }
+
+    public boolean hasTrees() {
+        return isXgboost() || this == LIGHTGBM_TEXT;
     }
 
     private static ModelFormat detectJsonFormat(byte[] artifact) {
@@ -71,7 +82,7 @@ public enum ModelFormat {
     private static TrimfanException createFormatError(String description) {
         return invalidArgument(
                 "model file is %s; expected XGBoost JSON or UBJSON from save_model(), LightGBM text from"
-                        + " save_model(), or JSON with \"format\":\"linear\"",
+                        + " save_model(), ONNX, or JSON with \"format\":\"linear\"",
                 description);
     }
 

@@ -9,6 +9,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.Model;
+import io.trimfan.model.onnx.OnnxImporter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,8 +38,9 @@ public final class ModelImporter {
     public static Model importModel(byte[] artifact, Catalog catalog, ImportOptions options) {
         return switch (detectFormat(artifact, options)) {
             case LINEAR -> LinearImporter.importModel(artifact, catalog);
-            case XGBOOST_JSON, XGBOOST_UBJSON -> new XgboostImporter(artifact, options).buildEnsemble(catalog);
-            case LIGHTGBM_TEXT -> new LightGbmImporter(artifact, options).buildEnsemble(catalog);
+            case XGBOOST_JSON, XGBOOST_UBJSON -> new XgboostImporter(artifact, options).buildModel(catalog);
+            case LIGHTGBM_TEXT -> new LightGbmImporter(artifact, options).buildModel(catalog);
+            case ONNX -> OnnxImporter.importModel(artifact, catalog);
         };
     }
 
@@ -55,17 +57,38 @@ public final class ModelImporter {
             }
             case XGBOOST_JSON, XGBOOST_UBJSON -> new XgboostImporter(artifact, options).listAmbiguities(catalog);
             case LIGHTGBM_TEXT -> new LightGbmImporter(artifact, options).listAmbiguities(catalog);
+            case ONNX -> List.of();
         };
     }
 
     /** Returns the string categories of a version that was published with {@code decisions}. {@code catalog} may have unread columns. */
     public static StringCategories readStringCategories(byte[] artifact, Catalog catalog, ImportOptions decisions) {
         return switch (ModelFormat.detectFormat(artifact)) {
-            case LINEAR ->
+            case LINEAR, ONNX ->
                 new StringCategories(ImmutableSetMultimap.of(), ImmutableSetMultimap.of(), ImmutableMap.of(), false);
             case XGBOOST_JSON, XGBOOST_UBJSON -> new XgboostImporter(artifact, decisions).getStringCategories();
             case LIGHTGBM_TEXT -> new LightGbmImporter(artifact, decisions).getStringCategories(catalog);
         };
+    }
+
+    /** Returns an ONNX {@code artifact} with the input mapping in {@code mappingJson}, which becomes part of its content. */
+    public static byte[] attachInputMapping(byte[] artifact, byte[] mappingJson) {
+        ModelFormat format = ModelFormat.detectFormat(artifact);
+        if (format != ModelFormat.ONNX) {
+            throw invalidArgument("--input-mapping applies to ONNX, but the model has format %s", format);
+        }
+        return OnnxImporter.attachMapping(artifact, mappingJson);
+    }
+
+    /** Throws if a cluster cannot serve {@code model}, because its frames and APIs carry one score per candidate. */
+    public static void checkServable(Model model) {
+        List<String> names = model.getOutputNames();
+        if (names.size() > 1) {
+            throw invalidArgument(
+                    "model has %d outputs per row, %.300s, but a cluster serves one score per candidate; export a model"
+                            + " with one output. 'model score' computes all outputs offline",
+                    names.size(), names);
+        }
     }
 
     /** Returns the content of a model file. Refuses an oversized file before reading it. */
@@ -82,7 +105,7 @@ public final class ModelImporter {
             throw invalidArgument(
                     "--trees, --zeros and --intact-categories apply to XGBoost, but the model has format %s", format);
         }
-        if (format == ModelFormat.LINEAR && options.storedCategories() != null) {
+        if (!format.hasTrees() && options.storedCategories() != null) {
             throw invalidArgument("--stored-categories applies to tree models, but the model has format %s", format);
         }
         if (format != ModelFormat.LIGHTGBM_TEXT && options.categoryColumns() != null) {

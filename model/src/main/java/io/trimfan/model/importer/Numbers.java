@@ -3,6 +3,7 @@ package io.trimfan.model.importer;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.primitives.Ints;
+import io.trimfan.model.Model;
 
 /** Checks on the numbers of a model file. Each {@code description} names the number in the error message. */
 final class Numbers {
@@ -28,13 +29,9 @@ final class Numbers {
         }
     }
 
-    static void checkSingleOutput(int outputCount, String description) {
-        if (outputCount > 1) {
-            throw invalidArgument(
-                    "model has %d outputs per row (%s=%d), but a score is one number: multi-class and multi-output"
-                            + " models are not supported; train one model per output",
-                    outputCount, description, outputCount);
-        }
+    /** Returns the number of outputs. XGBoost has {@code num_class=0} for one. */
+    static int checkClassCount(int classCount) {
+        return Math.max(checkIndex(classCount, Model.MAX_OUTPUT_COUNT + 1, "num_class"), 1);
     }
 
     static int parseInt(String text, String description) {

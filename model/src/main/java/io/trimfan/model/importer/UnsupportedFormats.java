@@ -26,10 +26,6 @@ final class UnsupportedFormats {
                     "in XGBoost's old binary format (load it in XGBoost 2 and save it under a name that ends in .json)"),
             new Magic("booster\\[0]:|0:(\\[|leaf=)", "the text output of XGBoost's dump_model()"),
             new Magic("CBM1", "a CatBoost model"),
-            // ModelProto: ir_version, then producer_name or a later field. Core ML has a message in field 2.
-            new Magic(
-                    "\\x08[\\x01-\\x1F](\\x12(\\x00|[\\x01-\\x7F]\\w)|[\\x1A\\x22\\x28\\x32\\x3A\\x42])",
-                    "an ONNX model"),
             new Magic("\\x08\\x01\\x12.{0,200}(serve|tensorflow)", "a TensorFlow SavedModel"),
             new Magic("\\x08[\\x01-\\x1F]\\x12", "a Core ML model or another Protocol Buffers file"),
             new Magic(".{4}TFL3", "a TensorFlow Lite model"),

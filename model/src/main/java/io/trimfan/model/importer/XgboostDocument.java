@@ -59,6 +59,7 @@ record XgboostDocument(int[] version, Learner learner) {
 
     record BoosterModel(
             @JsonSetter(nulls = SET) @Nullable List<Tree> trees,
+            @JsonSetter(nulls = AS_EMPTY) int[] treeInfo,
             @JsonSetter(nulls = AS_EMPTY) int[] iterationIndptr,
             @JsonSetter(nulls = AS_EMPTY) float[] weightDrop,
             @JsonSetter(nulls = AS_EMPTY) float[] weights,
@@ -98,6 +99,7 @@ record XgboostDocument(int[] version, Learner learner) {
     }
 
     record Tree(
+            @JsonSetter(nulls = AS_EMPTY) Map<String, String> treeParam,
             int[] leftChildren,
             int[] rightChildren,
             long[] splitIndices,

@@ -1,30 +1,33 @@
 package io.trimfan.model.importer;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static io.trimfan.model.importer.Numbers.checkClassCount;
 import static io.trimfan.model.importer.Numbers.checkFinite;
 import static io.trimfan.model.importer.Numbers.checkIndex;
 import static io.trimfan.model.importer.Numbers.checkLength;
-import static io.trimfan.model.importer.Numbers.checkSingleOutput;
 import static io.trimfan.model.importer.Numbers.parseInt;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.primitives.Floats;
 import com.google.common.primitives.ImmutableDoubleArray;
 import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.Ints;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ImportOptions.StoredCategories;
 import io.trimfan.core.deployment.ImportOptions.Trees;
 import io.trimfan.core.deployment.ImportOptions.Zeros;
 import io.trimfan.core.feature.Feature;
+import io.trimfan.model.Model;
+import io.trimfan.model.MultiClassEnsemble;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.importer.XgboostDocument.Booster;
 import io.trimfan.model.importer.XgboostDocument.BoosterModel;
 import io.trimfan.model.importer.XgboostDocument.Learner;
-import io.trimfan.model.importer.XgboostDocument.Parameters;
 import io.trimfan.model.importer.XgboostDocument.Tree;
 import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeNode;
@@ -35,6 +38,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Imports the JSON model of XGBoost 2 and 3: the boosters gbtree (including random forests), dart and gblinear. */
@@ -49,6 +53,8 @@ final class XgboostImporter {
     private final Learner learner;
     private final BoosterModel model;
     private final int columnCount;
+    private final int classCount;
+    private final List<Integer> classByTree = new ArrayList<>();
     private final XgboostColumns columns;
     private final Set<Integer> categoricalColumns = new HashSet<>();
 
@@ -70,6 +76,7 @@ final class XgboostImporter {
         }
         model = boosterModel;
         columnCount = parseInt(learner.learnerModelParam().numFeature(), "num_feature");
+        classCount = checkClassCount(parseInt(learner.learnerModelParam().numClass(), "num_class"));
         if (!learner.featureNames().isEmpty()) {
             checkLength(learner.featureNames().size(), columnCount, "feature_names");
         }
@@ -130,40 +137,72 @@ final class XgboostImporter {
     }
 
     /** May be called once. */
-    TreeEnsemble buildEnsemble(Catalog catalog) {
-        Parameters parameters = learner.learnerModelParam();
-        checkSingleOutput(parseInt(parameters.numClass(), "num_class"), "num_class");
-        checkSingleOutput(parseInt(requireNonNullElse(parameters.numTarget(), "1"), "num_target"), "num_target");
-        XgboostObjective objective = XgboostObjective.parse(learner.objective().name());
-        float baseMargin = objective.computeBaseMargin(parseBaseScore(parameters.baseScore()));
+    Model buildModel(Catalog catalog) {
+        TreeEnsemble allTrees = buildEnsemble(catalog);
+        if (classCount == 1) {
+            return allTrees;
+        }
+        XgboostObjective objective = XgboostObjective.parse(learner.objective().name(), classCount);
+        // XGBoost 3.4 saves one base score per class for gblinear too, but predicts every class with the first.
+        float[] baseScores = learner.gradientBooster().name().equals("gblinear")
+                ? Arrays.copyOf(parseBaseScores(), 1)
+                : parseBaseScores();
+        return new MultiClassEnsemble(
+                IntStream.range(0, classCount)
+                        .mapToObj(index -> EnsembleBuilder.selectTrees(
+                                allTrees,
+                                tree -> classByTree.get(tree) == index,
+                                objective.computeBaseMargin(baseScores[index % baseScores.length])))
+                        .toList(),
+                objective == XgboostObjective.SOFTMAX);
+    }
+
+    /** Returns the trees of all classes. May be called once. */
+    private TreeEnsemble buildEnsemble(Catalog catalog) {
+        int targetCount =
+                parseInt(requireNonNullElse(learner.learnerModelParam().numTarget(), "1"), "num_target");
+        if (targetCount > 1) {
+            throw invalidArgument(
+                    "model has %d outputs per row (num_target), and multi-target models are not supported; train one"
+                            + " model per target",
+                    targetCount);
+        }
+        XgboostObjective objective = XgboostObjective.parse(learner.objective().name(), classCount);
+        float baseMargin = objective.computeBaseMargin(parseBaseScores()[0]);
         Booster booster = learner.gradientBooster();
         switch (booster.name()) {
             case "gbtree" -> addTrees(model.weightDrop());
             case "dart" -> addTrees(booster.weightDrop());
-            case "gblinear" -> addLinearTerms();
+            case "gblinear" -> IntStream.range(0, classCount).forEach(this::addLinearTerms);
             default -> throw invalidArgument("XGBoost booster '%.100s' is not supported", booster.name());
         }
         return builder.build(catalog, Precision.FLOAT32, baseMargin, objective.getLink());
     }
 
     // Since XGBoost 3.1 the value is in brackets, with one number per output.
-    private static float parseBaseScore(String text) {
-        Float baseScore = Floats.tryParse(CharMatcher.anyOf("[]").trimFrom(text));
-        if (baseScore == null) {
-            throw invalidArgument("base_score is '%.100s', expected one number", text);
+    private float[] parseBaseScores() {
+        String text = learner.learnerModelParam().baseScore();
+        List<String> numbers =
+                Splitter.on(',').splitToList(CharMatcher.anyOf("[]").trimFrom(text));
+        if (numbers.stream().anyMatch(number -> Floats.tryParse(number) == null)
+                || (numbers.size() != 1 && numbers.size() != classCount)) {
+            throw invalidArgument("base_score is '%.100s', expected one number, or one per class", text);
         }
-        return baseScore;
+        return Floats.toArray(numbers.stream().map(Float::valueOf).toList());
     }
 
     // gblinear sums in training column order, but a LinearModel in signature order, which would round differently.
     // One single-leaf tree per term keeps the order.
-    private void addLinearTerms() {
+    private void addLinearTerms(int classIndex) {
         float[] weights = model.weights();
-        checkLength(weights.length, Math.max(columnCount, 0) + 1, "weights");
-        builder.addTree(() -> new TreeNode.Leaf(checkFinite(weights[weights.length - 1], "bias")));
+        int biasColumn = Math.max(columnCount, 0);
+        checkLength(weights.length, Ints.saturatedCast((biasColumn + 1L) * classCount), "weights");
+        builder.addTree(() -> new TreeNode.Leaf(checkFinite(weights[biasColumn * classCount + classIndex], "bias")));
+        classByTree.add(classIndex);
         for (int column = 0; column < columnCount; column++) {
-            if (weights[column] != 0) {
-                addLinearTerm(column, weights[column]);
+            if (weights[column * classCount + classIndex] != 0) {
+                addLinearTerm(column, weights[column * classCount + classIndex]);
+                classByTree.add(classIndex);
             }
         }
     }
@@ -187,11 +226,15 @@ final class XgboostImporter {
         if (dartWeights.length > 0) {
             checkLength(dartWeights.length, trees.size(), "weight_drop");
         }
+        if (classCount > 1) {
+            checkLength(model.treeInfo().length, trees.size(), "tree_info");
+        }
         int treeCount = countEvaluatedTrees(trees.size());
         for (int i = 0; i < treeCount; i++) {
             Tree tree = trees.get(i);
             float weight = dartWeights.length > 0 ? dartWeights[i] : 1;
             builder.addTree(() -> readTree(tree, weight));
+            classByTree.add(classCount == 1 ? 0 : checkIndex(model.treeInfo()[i], classCount, "tree_info value"));
         }
     }
 
@@ -207,6 +250,10 @@ final class XgboostImporter {
     }
 
     private TreeNode readTree(Tree tree, float weight) {
+        if (classCount > 1
+                && parseInt(tree.treeParam().getOrDefault("size_leaf_vector", "1"), "size_leaf_vector") > 1) {
+            throw invalidArgument("vector leaves are not supported; train with multi_strategy='one_output_per_tree'");
+        }
         int nodeCount = tree.leftChildren().length;
         checkLength(tree.rightChildren().length, nodeCount, "right_children");
         checkLength(tree.splitIndices().length, nodeCount, "split_indices");

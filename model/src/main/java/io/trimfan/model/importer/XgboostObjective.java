@@ -4,12 +4,14 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.model.Link;
 
-/** XGBoost's single-output objectives, grouped by how they map between margins and predictions. */
+/** XGBoost's objectives, grouped by how they map between margins and predictions. */
 enum XgboostObjective {
     IDENTITY(Link.Function.IDENTITY),
     LOGISTIC(Link.Function.CLAMPED_SIGMOID),
     LOGARITHMIC(Link.Function.EXP),
-    HINGE(Link.Function.STEP);
+    HINGE(Link.Function.STEP),
+    /** The link of each class is the identity, and a softmax follows. */
+    SOFTMAX(Link.Function.IDENTITY);
 
     // Some XGBoost versions clamp a base probability to this distance from 0 and 1, and others do not.
     private static final float MIN_BASE_PROBABILITY = 1e-6f;
@@ -20,7 +22,13 @@ enum XgboostObjective {
         this.function = function;
     }
 
-    static XgboostObjective parse(String name) {
+    static XgboostObjective parse(String name, int classCount) {
+        if (classCount > 1) {
+            if (name.equals("multi:softprob") || name.equals("multi:softmax")) {
+                return SOFTMAX;
+            }
+            throw invalidArgument("XGBoost objective '%.100s' is not supported with num_class=%d", name, classCount);
+        }
         return switch (name) {
             case "rank:ndcg",
                     "rank:map",
@@ -46,7 +54,7 @@ enum XgboostObjective {
     /** Converts {@code base_score}, which is a prediction, to the accumulator's initial value. */
     float computeBaseMargin(float baseScore) {
         return switch (this) {
-            case IDENTITY, HINGE -> checkRange(baseScore, -Float.MAX_VALUE, Float.MAX_VALUE);
+            case IDENTITY, HINGE, SOFTMAX -> checkRange(baseScore, -Float.MAX_VALUE, Float.MAX_VALUE);
             case LOGARITHMIC -> GlibcMath.logf(checkRange(baseScore, Float.MIN_NORMAL, Float.MAX_VALUE));
             case LOGISTIC ->
                 -GlibcMath.logf(1 / checkRange(baseScore, MIN_BASE_PROBABILITY, 1 - MIN_BASE_PROBABILITY) - 1);

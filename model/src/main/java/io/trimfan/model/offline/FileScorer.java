@@ -11,13 +11,14 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Runs the reference scorer over a file of {@link InputRows}. */
 public final class FileScorer {
     private FileScorer() {}
 
-    /** Returns one score per row. A row that a cluster would list as unscored has a non-finite score. */
+    /** Returns each row's outputs, row by row. A row that a cluster would list as unscored has a non-finite score. */
     public static float[] scoreFile(Model model, Catalog catalog, Path rowsFile) throws IOException {
         return scoreContent(model, catalog, rowsFile, Files.newInputStream(rowsFile));
     }
@@ -27,9 +28,11 @@ public final class FileScorer {
         List<String> featureNames =
                 signature.getFeatures().stream().map(Feature::name).toList();
         List<Float> scores = new ArrayList<>();
+        float[] unscored = new float[model.getOutputNames().size()];
+        Arrays.fill(unscored, Float.NaN);
         InputRows.forEachRow(rowsFile, content, catalog, signature, row -> {
             boolean isComplete = row.keySet().containsAll(featureNames);
-            scores.add(isComplete ? ReferenceScorer.scoreRow(model, row) : Float.NaN);
+            scores.addAll(Floats.asList(isComplete ? ReferenceScorer.scoreOutputs(model, row) : unscored));
         });
         return Floats.toArray(scores);
     }

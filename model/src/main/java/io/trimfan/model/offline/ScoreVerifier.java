@@ -10,22 +10,27 @@ import io.trimfan.core.JsonErrors;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
-import io.trimfan.model.Link;
 import io.trimfan.model.Model;
+import io.trimfan.model.Network;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that a model reproduces the predictions of its training pipeline. This catches what no importer can see in
  * the model file, such as a feature stored in a narrower type, other category codes or another missing value.
  */
 public final class ScoreVerifier {
+    /** The tolerance for a network, whose sums are in another order than in PyTorch or ONNX Runtime. */
+    public static final double NETWORK_TOLERANCE = 1e-4;
+
+    private static final double TOLERANCE = 1e-6;
+
     private final Path rowsFile;
     private final Path expectedFile;
     private final byte[] rows;
@@ -37,6 +42,10 @@ public final class ScoreVerifier {
         this.expectedFile = expectedFile;
         expected = readExpectedScores(expectedFile);
         rows = Files.readAllBytes(rowsFile);
+    }
+
+    public static double getDefaultTolerance(Model model) {
+        return model instanceof Network ? NETWORK_TOLERANCE : TOLERANCE;
     }
 
     /**
@@ -51,42 +60,58 @@ public final class ScoreVerifier {
             throw invalidArgument("tolerance is %s, expected a value in [0, 1)", tolerance);
         }
         float[] actual = scoreRows(model, catalog);
+        int outputCount = model.getOutputNames().size();
         if (actual.length != expected.length || actual.length == 0) {
             throw invalidArgument(
-                    "%s has %d rows and %s has %d scores, expected equal counts of at least 1",
-                    rowsFile, actual.length, expectedFile, expected.length);
+                    "%s has %d rows and %s has %d scores, expected %s",
+                    rowsFile,
+                    actual.length / outputCount,
+                    expectedFile,
+                    expected.length,
+                    outputCount == 1 ? "equal counts of at least 1" : outputCount + " scores per row");
         }
-        int[] mismatches = findMismatches(actual, expected, tolerance);
+        int[] mismatches = findMismatches(actual, outputCount, tolerance);
         if (mismatches.length == 0) {
-            return actual.length;
+            return actual.length / outputCount;
         }
-        float[] rawScores = scoreRows(model.withLink(Link.IDENTITY), catalog);
-        boolean expectedAreRaw = findMismatches(rawScores, expected, tolerance).length == 0;
+        float[] rawScores = scoreRows(model.withoutLink(), catalog);
+        boolean expectedAreRaw = findMismatches(rawScores, outputCount, tolerance).length == 0;
         throw new TrimfanException(
                 Code.FAILED_PRECONDITION,
                 "verification failed: %d of %d scores differ from %s; the first is row %d: expected %s, got %s. %s",
                 mismatches.length,
                 actual.length,
                 expectedFile,
-                mismatches[0] + 1,
+                mismatches[0] / outputCount + 1,
                 expected[mismatches[0]],
                 actual[mismatches[0]],
                 expectedAreRaw
                         ? "The expected scores are raw margins; export predictions instead."
-                        : "Check that feature types, category codes and missing values are those of training."
-                                + " For LightGBM, --category-columns names the columns of dtype 'category'.");
+                        : describeCauses(model));
+    }
+
+    private static String describeCauses(Model model) {
+        return model instanceof Network
+                ? "Check that feature types and the input mapping are those of training."
+                : "Check that feature types, category codes and missing values are those of training."
+                        + " For LightGBM, --category-columns names the columns of dtype 'category'.";
     }
 
     private float[] scoreRows(Model model, Catalog catalog) throws IOException {
         return FileScorer.scoreContent(model, catalog, rowsFile, new ByteArrayInputStream(rows));
     }
 
-    private static int[] findMismatches(float[] actual, double[] expected, double tolerance) {
-        double meanMagnitude = Arrays.stream(expected).map(Math::abs).average().orElseThrow();
+    private int[] findMismatches(float[] actual, int outputCount, double tolerance) {
+        double[] meanMagnitudes = IntStream.range(0, outputCount)
+                .mapToDouble(output -> IntStream.range(0, expected.length / outputCount)
+                        .mapToDouble(row -> Math.abs(expected[row * outputCount + output]))
+                        .average()
+                        .orElseThrow())
+                .toArray();
         return IntStream.range(0, actual.length)
-                .filter(row -> !Float.isFinite(actual[row])
-                        || Math.abs(actual[row] - (float) expected[row])
-                                > tolerance * Math.max(Math.abs(expected[row]), meanMagnitude))
+                .filter(index -> !Float.isFinite(actual[index])
+                        || Math.abs(actual[index] - (float) expected[index])
+                                > tolerance * Math.max(Math.abs(expected[index]), meanMagnitudes[index % outputCount]))
                 .toArray();
     }
 
@@ -113,7 +138,11 @@ public final class ScoreVerifier {
     private static Iterable<JsonNode> selectScores(JsonNode value) {
         for (JsonNode candidate : List.of(value, value.path("scores"), value.path("prediction"))) {
             if (candidate.isArray()) {
-                return candidate;
+                // An element may be an array of one row's outputs.
+                return candidate
+                        .valueStream()
+                        .flatMap(row -> row.isArray() ? row.valueStream() : Stream.of(row))
+                        .toList();
             }
         }
         return List.of(value);

@@ -8,26 +8,25 @@ import io.trimfan.core.column.WordBatch;
 import io.trimfan.core.column.WordLayout;
 import io.trimfan.model.LinearModel;
 import io.trimfan.model.Model;
+import io.trimfan.model.MultiClassEnsemble;
+import io.trimfan.model.Network;
 import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.network.vector.CompiledProgram;
 import io.trimfan.model.tree.Precision;
 import java.lang.ref.Reference;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A model in the form that the columnar scorers read. It is immutable, and all threads share it. */
 public final class CompiledModel {
     /** The model compiled for one scorer class. */
-    private record Variant(
-            Supplier<BatchScorer> scorerFactory,
-            WarmUp warmUp,
-            @Nullable WarmUp wordWarmUp) {
+    private record Variant(Supplier<BatchScorer> scorerFactory, BooleanSupplier warmUp, BooleanSupplier wordWarmUp) {
         Variant(Supplier<BatchScorer> scorerFactory, WarmUp warmUp) {
-            this(scorerFactory, warmUp, null);
+            this(scorerFactory, warmUp::runOnce, () -> true);
         }
 
         /** Returns a variant that passes each {@link WordBatch} of at least {@code minRowCount} rows to a word scorer. */
@@ -43,17 +42,19 @@ public final class CompiledModel {
                     }
                 };
             };
-            return new Variant(factory, warmUp, newWordWarmUp);
+            return new Variant(factory, warmUp, newWordWarmUp::runOnce);
         }
     }
 
     private final Signature signature;
+    private final int outputCount;
 
     /** Element {@code i} scores batches of at least {@code 2^i} rows, unless a later element does. */
     private final List<Variant> variants;
 
     private CompiledModel(Model model, List<Variant> variants) {
         this.signature = model.getSignature();
+        this.outputCount = model.getOutputNames().size();
         this.variants = variants;
     }
 
@@ -76,6 +77,20 @@ public final class CompiledModel {
                         .map(algorithm -> compiled.computeIfAbsent(algorithm, _ -> compileTrees(ensemble, algorithm)))
                         .toList();
                 yield new CompiledModel(model, variants);
+            }
+            case MultiClassEnsemble ensemble -> {
+                List<CompiledModel> classes =
+                        ensemble.classes().stream().map(CompiledModel::compile).toList();
+                Variant variant = new Variant(
+                        () -> new MultiClassScorer(classes, ensemble.usesSoftmax()),
+                        () -> classes.stream().allMatch(CompiledModel::warmUp),
+                        () -> classes.stream().allMatch(CompiledModel::warmUpWordKernels));
+                yield new CompiledModel(model, List.of(variant));
+            }
+            case Network network -> {
+                CompiledProgram program = CompiledProgram.compile(network.getProgram(), network.getSignature());
+                yield new CompiledModel(
+                        model, List.of(new Variant(() -> program.createScorer()::scoreBatch, WarmUp.NETWORK)));
             }
         };
     }
@@ -101,7 +116,10 @@ public final class CompiledModel {
                     batch.getSignature(),
                     signature);
             checkArgument(
-                    scores.length >= rowCount, "scores has length=%s, expected at least %s", scores.length, rowCount);
+                    scores.length >= outputCount * rowCount,
+                    "scores has length=%s, expected at least %s",
+                    scores.length,
+                    outputCount * rowCount);
             if (rowCount > 0) {
                 int floorLog2 = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rowCount);
                 try {
@@ -122,16 +140,13 @@ public final class CompiledModel {
      */
     @CanIgnoreReturnValue
     public boolean warmUp() {
-        return variants.reversed().stream().allMatch(variant -> variant.warmUp().runOnce());
+        return variants.reversed().stream().allMatch(variant -> variant.warmUp().getAsBoolean());
     }
 
     /** Equals {@link #warmUp} for the additional kernels that score a {@link WordBatch}. */
     @CanIgnoreReturnValue
     public boolean warmUpWordKernels() {
-        return variants.stream()
-                .map(Variant::wordWarmUp)
-                .filter(Objects::nonNull)
-                .allMatch(WarmUp::runOnce);
+        return variants.stream().allMatch(variant -> variant.wordWarmUp().getAsBoolean());
     }
 
     private static Variant compileTrees(TreeEnsemble ensemble, TreeAlgorithm algorithm) {

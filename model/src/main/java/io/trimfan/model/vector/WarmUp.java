@@ -21,6 +21,7 @@ enum WarmUp {
     FLOAT64_SCAN,
     INDEX,
     TRAVERSAL,
+    NETWORK,
     WORD_LINEAR,
     WORD_TREES;
 
@@ -78,6 +79,7 @@ enum WarmUp {
             case FLOAT64_SCAN -> CompiledModel.compile(data.createEnsemble(Precision.FLOAT64), TreeAlgorithm.SCAN);
             case INDEX -> CompiledModel.compile(data.createEnsemble(Precision.FLOAT32), TreeAlgorithm.INDEX);
             case TRAVERSAL -> CompiledModel.compile(data.createEnsemble(Precision.FLOAT32), TreeAlgorithm.TRAVERSAL);
+            case NETWORK -> CompiledModel.compile(data.createNetwork());
         };
     }
 }

@@ -14,7 +14,9 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.LinearModel;
 import io.trimfan.model.Link;
+import io.trimfan.model.Network;
 import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.network.vector.WarmUpProgram;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeInput;
@@ -49,6 +51,10 @@ final class WarmUpData {
                 .map(weights -> new LinearModel.Term(weights, 1))
                 .toList();
         return new LinearModel(signature, 0, terms, Link.IDENTITY);
+    }
+
+    Network createNetwork() {
+        return new Network(WarmUpProgram.createProgram(signature), List.of("score"));
     }
 
     /** Returns a single leaf, a tree that tests every input, and small trees that call the per-tree kernels more often. */

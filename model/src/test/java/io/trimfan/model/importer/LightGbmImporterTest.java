@@ -240,7 +240,7 @@ class LightGbmImporterTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             v4               | v5                | version 'v5'
-            num_class=1      | num_class=3       | 3 outputs per row
+            num_class=1      | num_class=3       | num_tree_per_iteration is 1, expected num_class=3
             lambdarank       | future_rank       | objective 'future_rank' is not supported
             ctr age          | Column_0 Column_1 | 1 feature(s) missing from the catalog: 'Column_0'
             ctr age          | ctr               | feature_names has 1 values, expected 2

@@ -24,8 +24,8 @@ class ModelImporterTest {
     void namesUnsupportedFileFormats() {
         assertRefused("", "is empty");
         assertRefused("model", "unknown format");
-        assertRefused("\10\12\22\10skl2onnx", "an ONNX model");
-        assertRefused("\10\7:\265\1", "an ONNX model");
+        assertRefused("\10\12\22\10skl2onnx", "ONNX model names no operator set");
+        assertRefused("\10\7:\265\1", "ONNX model is malformed or truncated");
         assertRefused("\10\1\22\251.\12", "a Core ML model");
         assertRefused("binf\0\0\0?", "XGBoost's old binary format");
         assertRefused(
@@ -65,14 +65,8 @@ class ModelImporterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "public-data/xgb-multiclass",
-                "synthetic/lgb-refused-multiclass",
-                "synthetic/xgb2-refused-multi-quantile",
-                "synthetic/xgb3-refused-multi-quantile"
-            })
-    void refusesModelWithSeveralOutputs(String fixtureName) {
+    @ValueSource(strings = {"synthetic/xgb2-refused-multi-quantile", "synthetic/xgb3-refused-multi-quantile"})
+    void refusesMultiTargetModel(String fixtureName) {
         assertThatThrownBy(ModelFixture.of(fixtureName)::importModel).hasMessageContaining("outputs per row");
     }
 

@@ -147,7 +147,7 @@ class XgboostImporterTest {
             rank:ndcg        | rank:future                         | objective 'rank:future' is not supported
             rank:ndcg        | binary:logistic                     | base_score is 0.0
             gbtree           | gbfuture                            | booster 'gbfuture' is not supported
-            "num_class":"0"  | "num_class":"3"                     | 3 outputs per row
+            "num_class":"0"  | "num_class":"3"                     | 'rank:ndcg' is not supported with num_class=3
             "num_target":"1" | "num_target":"2"                    | 2 outputs per row
             [0E0]            | [0E0,1E0]                           | expected one number
             "attributes":{}  | "attributes":{"best_iteration":"1"} | best_iteration is 1

@@ -9,7 +9,6 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
-import io.trimfan.model.Link;
 import io.trimfan.model.Model;
 import io.trimfan.model.importer.ModelImporter;
 import java.io.IOException;
@@ -116,7 +115,7 @@ class OfflineScoringTest {
     }
 
     private float[] scoreRows(String rows) throws IOException {
-        return FileScorer.scoreFile(MODEL.withLink(Link.IDENTITY), CATALOG, writeFile("rows.jsonl", rows));
+        return FileScorer.scoreFile(MODEL.withoutLink(), CATALOG, writeFile("rows.jsonl", rows));
     }
 
     private int verifyScores(String expected) throws IOException {

@@ -32,13 +32,23 @@ public record ModelFixture(Path directory) {
 
     /** Returns every fixture with one output per row. */
     public static List<ModelFixture> listSupportedFixtures() throws IOException {
+        return listFixtures(false);
+    }
+
+    /** Returns every fixture with one output per row, and the multi-class ones. */
+    public static List<ModelFixture> listImportableFixtures() throws IOException {
+        return listFixtures(true);
+    }
+
+    private static List<ModelFixture> listFixtures(boolean includesMultiClass) throws IOException {
         List<ModelFixture> fixtures = new ArrayList<>();
         try (Stream<Path> files = Files.walk(ROOT_DIRECTORY)) {
             for (Path file : files.filter(path -> path.endsWith("expected.json"))
                     .sorted()
                     .toList()) {
                 ModelFixture fixture = new ModelFixture(file.getParent());
-                if (fixture.readExpected("raw").getFirst().isNumber()) {
+                if (fixture.readExpected("raw").getFirst().isNumber()
+                        || (includesMultiClass && fixture.toString().contains("multiclass"))) {
                     fixtures.add(fixture);
                 }
             }
@@ -110,11 +120,11 @@ public record ModelFixture(Path directory) {
         assertThat(actual)
                 .as("raw scores of %s", this)
                 .isEqualTo(Floats.toArray(
-                        readExpected("raw").stream().map(JsonNode::doubleValue).toList()));
+                        readScores("raw").stream().map(JsonNode::doubleValue).toList()));
     }
 
     public void assertPredictions(float[] actual) throws IOException {
-        List<JsonNode> predictions = readExpected("prediction");
+        List<JsonNode> predictions = readScores("prediction");
         assertThat(actual).hasSize(predictions.size());
         for (int row = 0; row < actual.length; row++) {
             double expected = predictions.get(row).doubleValue();
@@ -122,6 +132,13 @@ public record ModelFixture(Path directory) {
                     .as("prediction %d of %s", row, this)
                     .isCloseTo(expected, within(PREDICTION_TOLERANCE * Math.abs(expected)));
         }
+    }
+
+    /** Returns each row's outputs, row by row. */
+    private List<JsonNode> readScores(String key) throws IOException {
+        return readExpected(key).stream()
+                .flatMap(row -> row.isArray() ? row.valueStream() : Stream.of(row))
+                .toList();
     }
 
     private List<JsonNode> readExpected(String key) throws IOException {

@@ -152,7 +152,7 @@ class LiveFixtureTest {
 
     @Test
     void publishRefusesUnsupportedModels() {
-        Path multiclassFile = ModelFixture.of("public-data/xgb-multiclass").getModelFile();
+        Path multiclassFile = ModelFixture.of("synthetic/lgb-multiclass").getModelFile();
         cluster.tryCommand("model", "publish", "refused", multiclassFile, "--version=1")
                 .assertFailure("3 outputs per row");
         Path linearFile = cluster.writeFile("linear.json", """

@@ -1,4 +1,4 @@
-package io.trimfan.model.importer;
+package io.trimfan.model;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.stream.Collectors.joining;
@@ -11,12 +11,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The scalar feature, or the element of a vector feature, that a training column stands for. */
-record FeatureElement(Feature feature, int elementIndex) {
+public record FeatureElement(Feature feature, int elementIndex) {
     private static final Pattern ELEMENT_NAME = Pattern.compile("(.+)\\.(0|[1-9][0-9]{0,8})");
     private static final int MAX_REPORTED_NAMES = 20;
 
     /** Resolves {@code NAME}, or else {@code NAME.INDEX}. Returns null if the catalog has neither feature. */
-    static @Nullable FeatureElement findElement(String columnName, Catalog catalog) {
+    public static @Nullable FeatureElement findElement(String columnName, Catalog catalog) {
         Feature scalar = catalog.findFeature(columnName);
         if (scalar != null) {
             if (scalar.list() || scalar.dimension() > 0) {
@@ -39,7 +39,7 @@ record FeatureElement(Feature feature, int elementIndex) {
         return new FeatureElement(vector, elementIndex);
     }
 
-    static void checkNoneUnknown(Collection<String> unknownNames) {
+    public static void checkNoneUnknown(Collection<String> unknownNames) {
         if (!unknownNames.isEmpty()) {
             throw invalidArgument(
                     "model reads %d feature(s) missing from the catalog: %s%s",
@@ -54,7 +54,7 @@ record FeatureElement(Feature feature, int elementIndex) {
 
     private static String describeShape(Feature feature) {
         if (feature.list()) {
-            return "an ID list, which only the linear format can read";
+            return "an ID list, which only the linear format or a whole ONNX input can read";
         }
         return feature.dimension() == 0
                 ? "a scalar"
