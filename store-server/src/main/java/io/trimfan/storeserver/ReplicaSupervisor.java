@@ -126,7 +126,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         }
         RaftReplica current = replica;
         if (current != null) {
-            current.maintainReplica();
+            current.maintainReplica(isLowOnSpace());
         }
         monitor.startRound(identity, this::getPeerState, current == null ? (_, _) -> {} : current::onRoundProgress);
     }
@@ -214,6 +214,10 @@ final class ReplicaSupervisor implements AutoCloseable {
         lastTransitionNanos = System.nanoTime();
     }
 
+    private boolean isLowOnSpace() {
+        return freeBytes.getAsLong() < directory.getReservedBytes();
+    }
+
     private boolean isDiskFull() {
         return freeBytes.getAsLong() < MIN_FREE_BYTES;
     }
@@ -258,7 +262,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 directory.getDiskId(),
                 directory.getFounderDiskIds(),
                 current == null ? null : current.findLogState(),
-                freeBytes.getAsLong() < directory.getReservedBytes(),
+                isLowOnSpace(),
                 monitor.getClock().getOwnMillis(),
                 ChangeRule.VERSION,
                 monitor.findSilenceMs(status.leaderId()),

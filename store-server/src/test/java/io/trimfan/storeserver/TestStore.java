@@ -11,6 +11,7 @@ import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.store.replicated.ReplicatedUri;
 import io.trimfan.storeserver.config.StoreNodeOptions;
+import io.trimfan.storeserver.peer.PeerProxy;
 import io.trimfan.storeserver.state.ShardReplica;
 import java.io.IOException;
 import java.io.InputStream;
@@ -157,6 +158,14 @@ public final class TestStore implements AutoCloseable {
                             _ -> freeBytesByNodeId.getOrDefault(nodeId, Long.MAX_VALUE),
                             () -> System.currentTimeMillis() + clockOffsetMillisByNodeId.getOrDefault(nodeId, 0L)));
         }
+    }
+
+    /** Makes the other nodes reach the listener {@code nodeId} through a proxy, from its next start on. */
+    PeerProxy startProxy(int nodeId) throws IOException {
+        StoreMember advertised =
+                StoreMember.parse(nodeId, 0, allocateAddress().replace("127.0.0.1", "127.0.0.2"), false);
+        members.put(nodeId, advertised);
+        return new PeerProxy(advertised.host(), advertised.peerPort());
     }
 
     /** Starts a listener that the others cannot reach, and stops it once the leader has tried to add it. */

@@ -5,13 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.storeserver.state.SnapshotFiles;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -29,6 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogFiles {
     private static final Logger LOG = LoggerFactory.getLogger(LogFiles.class);
+    private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-\\d+)?");
 
     /**
      * The readable part of a segment.
@@ -57,6 +63,18 @@ final class LogFiles {
                 }
             }
         }
+    }
+
+    /** Returns the size of each segment in {@code logDirectory}, by its first index. The log may be open. */
+    static NavigableMap<Long, Long> measureSegments(File logDirectory) {
+        NavigableMap<Long, Long> bytesByFirstIndex = new TreeMap<>();
+        for (File file : Objects.requireNonNullElse(logDirectory.listFiles(), new File[0])) {
+            Matcher name = SEGMENT_NAME.matcher(file.getName());
+            if (name.matches()) {
+                bytesByFirstIndex.put(Long.parseLong(name.group(1)), file.length());
+            }
+        }
+        return bytesByFirstIndex;
     }
 
     private static Segment readSegment(LogSegmentPath path, SizeInBytes maxEntrySize) throws IOException {

@@ -116,7 +116,7 @@ public final class RaftReplica implements AutoCloseable {
         membership = new Membership(division, ratis, sender, peers);
         proposals = new Proposals(division.getInfo(), ratis, sender, stateMachine, membership, monitor);
         forwarder = new WriteForwarder(division.getInfo(), peers, proposals);
-        snapshots = new SnapshotScheduler(stateMachine, ratis, sender, options.snapshotBytes());
+        snapshots = new SnapshotScheduler(division, stateMachine, ratis, sender, options.snapshotBytes());
         handover = new LeaderHandover(division, ratis, sender);
         relay = new EntryRelay(division, membership::listVoterSets, peers, monitor);
     }
@@ -228,7 +228,7 @@ public final class RaftReplica implements AutoCloseable {
     }
 
     /** Does the periodic work, and throws if the replica must be reopened. One thread calls it every 200 ms. */
-    public void maintainReplica() throws IOException {
+    public void maintainReplica(boolean isLowOnSpace) throws IOException {
         if (failure.get() != null) {
             throw new IOException("Ratis has stopped", failure.get());
         }
@@ -246,7 +246,7 @@ public final class RaftReplica implements AutoCloseable {
         handover.checkFitness(proofs.getAppliedIndex(), monitor.listOtherVoterStates());
         membership.removeUnresponsiveListeners();
         relay.relayEntriesIfNeeded();
-        snapshots.takeSnapshotIfDue();
+        snapshots.compactLog(isLowOnSpace);
         evictionExecutor.execute(() -> RatisInternals.evictSegments(division.getRaftLog()));
     }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
@@ -49,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 final class RaftSender implements RaftServerRpc, ServerFactory {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    /** The last chunk's response follows the fsync of the whole snapshot. */
+    /** The last chunk's response follows the fsync and verification of the whole snapshot, whose estimated time is added. */
     private static final Duration LAST_CHUNK_TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration SNAPSHOT_RETRY_INTERVAL = Duration.ofMillis(500);
@@ -59,8 +60,14 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
     private final ReplicaVerifier verifier;
     private final Map<Integer, LogAppender> appendersByNodeId = new ConcurrentHashMap<>();
     private final FollowerCommits followerCommits = new FollowerCommits();
+
+    /** The snapshot that each member is receiving, from its first chunk until the next append. */
+    private final Map<Integer, Long> snapshotIndexesByNodeId = new ConcurrentHashMap<>();
+
+    /** The members that have yet to respond to the last chunk of a snapshot. */
+    private final Set<Integer> installingNodeIds = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable RaftServer raftServer;
-    private volatile long lastChunkNanos = System.nanoTime() - LAST_CHUNK_TIMEOUT.toNanos();
 
     RaftSender(ShardPeers peers, VoteGuard guard, ReplicaVerifier verifier) {
         this.verifier = verifier;
@@ -97,6 +104,7 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
             throw reportLaterTerm(appender, reply.getTerm());
         }
+        snapshotIndexesByNodeId.remove(getRecipientId(request.getServerRequest()));
         followerCommits.recordCommitIndex(getRecipientId(request.getServerRequest()), reply.getFollowerCommit());
         FollowerInfo follower = appender.getFollower();
         RaftLog log = appender.getRaftLog();
@@ -114,24 +122,41 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        LogAppender appender = requireNonNull(appendersByNodeId.get(getRecipientId(request.getServerRequest())));
+        long snapshotIndex = request.getSnapshotChunk().getTermIndex().getIndex();
         try {
-            byte[] reply = sendRequest(
-                    request.getServerRequest(),
-                    PeerMethod.INSTALL_SNAPSHOT,
-                    request.toByteArray(),
-                    request.getSnapshotChunk().getDone() ? LAST_CHUNK_TIMEOUT : TIMEOUT);
-            lastChunkNanos = System.nanoTime();
-            InstallSnapshotReplyProto parsed = InstallSnapshotReplyProto.parseFrom(reply);
-            if (parsed.getResult() == InstallSnapshotResult.NOT_LEADER) {
-                throw reportLaterTerm(
-                        requireNonNull(appendersByNodeId.get(getRecipientId(request.getServerRequest()))),
-                        parsed.getTerm());
+            InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(sendChunk(request));
+            if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+                throw reportLaterTerm(appender, reply.getTerm());
             }
-            return parsed;
+            snapshotIndexesByNodeId.put(getRecipientId(request.getServerRequest()), snapshotIndex);
+            if (reply.getResult() != InstallSnapshotResult.ALREADY_INSTALLED) {
+                return reply;
+            }
+            // Ratis would send all of the remaining chunks, unless the reply is a failure.
+            appender.getFollower().setSnapshotIndex(snapshotIndex);
+            return reply.toBuilder()
+                    .setServerReply(reply.getServerReply().toBuilder().setSuccess(false))
+                    .build();
         } catch (IOException e) {
             // Ratis starts again without a delay.
             LockSupport.parkNanos(SNAPSHOT_RETRY_INTERVAL.toNanos());
             throw e;
+        }
+    }
+
+    private byte[] sendChunk(InstallSnapshotRequestProto request) throws IOException {
+        RaftRpcRequestProto header = request.getServerRequest();
+        if (!request.getSnapshotChunk().getDone()) {
+            return sendRequest(header, PeerMethod.INSTALL_SNAPSHOT, request.toByteArray(), TIMEOUT);
+        }
+        Duration timeout = LAST_CHUNK_TIMEOUT.plus(
+                LogRetention.estimateSnapshotTime(request.getSnapshotChunk().getTotalSize()));
+        installingNodeIds.add(getRecipientId(header));
+        try {
+            return sendRequest(header, PeerMethod.INSTALL_SNAPSHOT, request.toByteArray(), timeout);
+        } finally {
+            installingNodeIds.remove(getRecipientId(header));
         }
     }
 
@@ -218,6 +243,9 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
             if (appender.isRunning() && appender.getLeaderState().isFollowerBootstrapping(appender.getFollower())) {
                 if (isMember(appender)) {
                     RatisInternals.markCaughtUp(appender.getFollower());
+                } else if (installingNodeIds.contains(ShardPeers.toNodeId(appender.getFollowerId()))) {
+                    // The installation of a large snapshot outlasts Ratis's timeout for joining members.
+                    appender.getFollower().updateLastRpcResponseTime();
                 }
                 appender.getLeaderState().onFollowerSuccessAppendEntries(appender.getFollower());
             }
@@ -246,8 +274,14 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
                 != null;
     }
 
-    Duration getTimeSinceSnapshotChunk() {
-        return Duration.ofNanos(System.nanoTime() - lastChunkNanos);
+    /** Returns how far each other member is, including those that are joining, if this node is the leader. */
+    List<LogRetention.Member> describeMembers() {
+        return getFollowers().stream()
+                .map(follower -> new LogRetention.Member(
+                        follower.getNextIndex(),
+                        snapshotIndexesByNodeId.get(ShardPeers.toNodeId(follower.getId())),
+                        Duration.ofMillis(follower.getLastRpcResponseTime().elapsedTimeMs())))
+                .toList();
     }
 
     @Override
@@ -260,6 +294,7 @@ final class RaftSender implements RaftServerRpc, ServerFactory {
             RatisInternals.startInJointConfiguration(state, server.getRaftLog(), configuration.getPreviousPeers());
         }
         LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
+        snapshotIndexesByNodeId.remove(ShardPeers.toNodeId(follower.getId()));
         LogAppender previous = appendersByNodeId.put(ShardPeers.toNodeId(follower.getId()), appender);
         if (previous != null && previous.getLeaderState().equals(state)) {
             // Ratis replaces an appender that cannot read the log, and reports that in no other way.

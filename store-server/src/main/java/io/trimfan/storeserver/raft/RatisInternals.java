@@ -1,7 +1,10 @@
 package io.trimfan.storeserver.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.ForwardingExecutorService;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -71,9 +74,23 @@ final class RatisInternals {
         }
     }
 
-    /** May wait for the log's write lock. */
+    /**
+     * May wait for the log's write lock. One pass of Ratis evicts at most one segment that a follower or the state machine has yet
+     * to read, and a member that catches up receives several between two calls.
+     */
     static void evictSegments(RaftLog log) {
-        invokeMethod(log, "checkAndEvictCache");
+        Object cache = getField(log, "cache");
+        long previousCount;
+        long segmentCount = countCachedSegments(cache);
+        do {
+            previousCount = segmentCount;
+            invokeMethod(log, "checkAndEvictCache");
+            segmentCount = countCachedSegments(cache);
+        } while (segmentCount < previousCount);
+    }
+
+    private static long countCachedSegments(Object cache) {
+        return (Long) requireNonNull(invokeMethod(cache, "getCachedSegmentNum"));
     }
 
     /**
@@ -148,15 +165,18 @@ final class RatisInternals {
         invokeMethod(division, "setRole", new Class<?>[] {RaftPeerRole.class, Object.class}, role, "a vote request");
     }
 
-    private static void invokeMethod(Object target, String name) {
-        invokeMethod(target, name, new Class<?>[0]);
+    @CanIgnoreReturnValue
+    private static @Nullable Object invokeMethod(Object target, String name) {
+        return invokeMethod(target, name, new Class<?>[0]);
     }
 
-    private static void invokeMethod(Object target, String name, Class<?>[] parameterTypes, Object... arguments) {
+    @CanIgnoreReturnValue
+    private static @Nullable Object invokeMethod(
+            Object target, String name, Class<?>[] parameterTypes, Object... arguments) {
         try {
             Method method = target.getClass().getDeclaredMethod(name, parameterTypes);
             method.setAccessible(true);
-            method.invoke(target, arguments);
+            return method.invoke(target, arguments);
         } catch (InvocationTargetException e) {
             throw new IllegalStateException(name + " failed: " + e.getCause(), e);
         } catch (ReflectiveOperationException e) {

@@ -58,6 +58,7 @@ public final class ShardStateMachine extends BaseStateMachine {
     private volatile @Nullable Database database;
     private volatile @Nullable EntryApplier applier;
     private volatile @Nullable SnapshotInfo latestSnapshot;
+    private volatile long previousSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
     private volatile @Nullable TermIndex checkpointEntry;
     private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
 
@@ -197,37 +198,47 @@ public final class ShardStateMachine extends BaseStateMachine {
 
     /** Does the slow part of the next {@link #takeSnapshot} on the caller's thread, while entries are applied. */
     public void prepareSnapshot() throws IOException {
-        synchronized (this) {
-            checkpointEntry = null;
-        }
+        discardCheckpoint();
         bytesSinceCheckpoint.set(0);
-        FileUtils.deleteFully(getCheckpointDirectory());
         try (Database source = getDatabase().retain()) {
             checkpointEntry = source.createCheckpoint(getCheckpointDirectory());
         }
     }
 
-    /**
-     * Ratis purges the log up to the returned index. That is the previous snapshot's, so a follower that lags a little
-     * needs no snapshot.
-     */
+    private void discardCheckpoint() throws IOException {
+        synchronized (this) {
+            checkpointEntry = null;
+        }
+        FileUtils.deleteFully(getCheckpointDirectory());
+    }
+
+    /** Returns no index, because Ratis would purge the log up to it, whatever the other members still need. */
     @Override
     public synchronized long takeSnapshot() throws IOException {
         TermIndex entry = checkpointEntry;
         checkpointEntry = null;
         SnapshotInfo previous = latestSnapshot;
         long previousIndex = previous == null ? RaftLog.INVALID_LOG_INDEX : previous.getIndex();
-        if (entry == null || entry.getIndex() <= previousIndex || lifeCycleState != LifeCycle.State.RUNNING) {
-            return RaftLog.INVALID_LOG_INDEX;
+        if (entry != null && entry.getIndex() > previousIndex && lifeCycleState == LifeCycle.State.RUNNING) {
+            SnapshotFiles.publishCheckpoint(
+                    getCheckpointDirectory(), entry, getSnapshotDirectory(), getObsoleteDirectory());
+            latestSnapshot = SnapshotFiles.findLatest(getSnapshotDirectory());
+            previousSnapshotIndex = previousIndex;
         }
-        SnapshotFiles.publishCheckpoint(
-                getCheckpointDirectory(), entry, getSnapshotDirectory(), getObsoleteDirectory());
-        latestSnapshot = SnapshotFiles.findLatest(getSnapshotDirectory());
-        return previousIndex;
+        return RaftLog.INVALID_LOG_INDEX;
     }
 
-    /** Takes 100 ms or more, so {@link #takeSnapshot} leaves it to a thread that applies no entries. */
+    /** Returns the index of the snapshot that {@link #takeSnapshot} last replaced, or -1. */
+    public long getPreviousSnapshotIndex() {
+        return previousSnapshotIndex;
+    }
+
+    /**
+     * Also deletes a checkpoint that has not become a snapshot. Takes 100 ms or more, so {@link #takeSnapshot} leaves it to a
+     * thread that applies no entries.
+     */
     public void deleteObsoleteSnapshots() throws IOException {
+        discardCheckpoint();
         FileUtils.deleteFully(getObsoleteDirectory());
     }
 

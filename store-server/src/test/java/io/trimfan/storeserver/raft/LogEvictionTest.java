@@ -20,6 +20,7 @@ import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +99,18 @@ final class LogEvictionTest {
                         }
                     })
                     .isInstanceOf(RaftLogIOException.class);
+        }
+    }
+
+    @Test
+    void anEvictionAlsoDropsTheSegmentsThatAreNotYetApplied() throws IOException {
+        try (SegmentedRaftLog log = openLog()) {
+            appendSegments(log);
+
+            RatisInternals.evictSegments(log);
+
+            FileUtils.deleteFully(directory.resolve("current"));
+            assertThatThrownBy(() -> log.get(SEGMENT_COUNT / 2 - 1)).isInstanceOf(RaftLogIOException.class);
         }
     }
 

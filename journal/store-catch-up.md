@@ -1,0 +1,39 @@
+# A replica that catches up under steady writes
+
+**Problem.** An independent tester (a model) emptied one voter's disk while its shard of 200 MB took 4 MB/s of writes, over a link of 8 MB/s.
+The voter installed three snapshots in 180 s, and caught up only after the writes had stopped.
+
+**Cause.** The leader deferred its snapshots during a transfer, but not afterwards. Two snapshots later it had purged the entries that the
+voter was replaying. That happens whenever replaying the writes of the transfer takes longer than two snapshot intervals.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Defer snapshots until the member has caught up | The leader's own restart replays all of that log, and the old snapshot keeps every file that compaction replaces. Not built. |
+| Ratis's `purge.upto.snapshot.index=false` | It purges up to the lowest commit index of the members, without a bound, so a dead voter fills the disk. Not built. |
+| Ratis's `purge.preservation.log.num` | It counts entries, which have between 20 bytes and 20 MB, and applies while nobody is behind. Not built. |
+| Take snapshots as usual, and purge only what no responsive member needs | Chosen. `takeSnapshot` returns no index, and `SnapshotScheduler` purges. |
+
+Ratis asserts that the index which `takeSnapshot` returns never decreases, and starts from the loaded snapshot's. So it could not carry a lower bound.
+
+## The limits
+
+- **Size.** With a snapshot of S bytes, a link of L and writes of W bytes per second, the backlog peaks at S × W / L, which is below S for every
+  node that can catch up at all. The limit is 1.5 S, plus 1 GiB for the log since the snapshot and the writes during its verification.
+  It applies to each member, so a hopeless listener does not cost a voter its log.
+- **Silence.** A fixed timeout is too short for a large shard, where one stall would waste a transfer of minutes, or too long for a small one.
+  The leader waits for as long as a new snapshot would take at 25 MiB/s.
+- **Space.** A leader that is down to its reserve keeps nothing.
+
+## Other obstacles, found by reading Ratis
+
+- One eviction pass drops at most one log segment that is still to be read, and there was one pass per 200 ms. A member that receives the log faster than it
+  applies it would have kept the difference in its heap. Passes now repeat until they free nothing.
+- A joining listener counts as failed after 30 s without a response, and the last chunk's response follows the fsync and verification of the whole
+  snapshot. It now counts as responsive during that call, whose timeout grows with the snapshot.
+- After `ALREADY_INSTALLED`, Ratis still sends every remaining chunk. The transfer now ends at that reply.
+
+A new leader has purged its own log as usual, so an election during the catch-up can cost another snapshot.
+
+## Measurements
