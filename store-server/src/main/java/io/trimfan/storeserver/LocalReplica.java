@@ -7,6 +7,7 @@ import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.raft.RaftReplica;
 import io.trimfan.storeserver.raft.ReplicaEvents;
+import io.trimfan.storeserver.state.SenderProbe;
 import io.trimfan.storeserver.state.ShardReader;
 import io.trimfan.storeserver.state.ShardReplica;
 import java.time.Duration;
@@ -127,13 +128,13 @@ final class LocalReplica implements ShardReplica {
     }
 
     @Override
-    public CompletableFuture<Commit> submitBatch(byte[] encodedBatch) {
+    public CompletableFuture<Commit> submitBatch(byte[] encodedBatch, @Nullable SenderProbe probe) {
         try {
             String spaceShortage = supervisor.getMonitor().findSpaceShortage();
             if (spaceShortage != null) {
                 throw new TrimfanException(Code.UNAVAILABLE, "%s", spaceShortage);
             }
-            return getReplica().getForwarder().submitBatch(encodedBatch);
+            return getReplica().getForwarder().submitBatch(encodedBatch, probe);
         } catch (TrimfanException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -129,9 +129,11 @@ public final class StoreNode implements AutoCloseable {
                 case INSTALL_SNAPSHOT -> replica.getReplica().getReceiver().handleSnapshotChunk(body);
                 case START_ELECTION -> replica.getReplica().getReceiver().handleElectionStart(body);
                 case RELAY_ENTRY -> replica.getReplica().getReceiver().handleRelayedEntry(body);
-                case PROPOSE_ENTRY ->
-                    Longs.toByteArray(replica.getReplica().getProposals().proposeEntry(body));
-                case AWAIT_PROPOSAL -> replica.getReplica().getProposals().awaitResults(Longs.fromByteArray(body));
+                case PROPOSE_ENTRY -> replica.getReplica().getForwardedEntries().handleProposedEntry(body);
+                case PROPOSE_BATCHES ->
+                    replica.getReplica().getForwardedEntries().handleProposedBatches(body);
+                case PROBE_SENDER -> replica.getReplica().getForwardedEntries().handleProbe(body);
+                case AWAIT_PROPOSAL -> replica.getReplica().getProposals().awaitProposal(Longs.fromByteArray(body));
                 case ADD_LISTENER -> {
                     replica.getReplica()
                             .getMembership()

@@ -26,6 +26,7 @@ import io.trimfan.node.PortAllocator;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.member.NodeStatus;
+import io.trimfan.storeserver.state.SenderProbe;
 import io.trimfan.storeserver.state.ShardReplica;
 import io.trimfan.storeserver.wire.StoreServer;
 import java.io.IOException;
@@ -130,6 +131,28 @@ final class FailedWriteTest {
                 assertThat(TestRows.readRevisions(replica, 1)).containsExactly(revision);
             }
             assertThat(copyCount).hasValueGreaterThan(1);
+        }
+    }
+
+    @Test
+    void clientAnswersProbesUntilItCloses(@TempDir Path directory) throws IOException {
+        List<SenderProbe> probes = new CopyOnWriteArrayList<>();
+        try (TestStore nodes = new TestStore(directory, 1)) {
+            nodes.startAll();
+            ShardReplica replica = nodes.getReplica(1);
+            Function<Object[], CompletableFuture<?>> submitBatch = arguments -> {
+                probes.add((SenderProbe) arguments[1]);
+                return replica.submitBatch((byte[]) arguments[0], probes.getLast());
+            };
+            try (StoreServer _ = serveReplica(replica, "submitBatch", submitBatch)) {
+                try (FeatureStore store = FeatureStore.open("trimfan://" + address)) {
+                    awaitResult(store.writeRows(CANDIDATE, createWrites(0, 1, TestRows.GROUP)));
+
+                    assertThat(probes.getLast().probeSender(TestStore.TIMEOUT)).succeedsWithin(TestStore.TIMEOUT);
+                }
+
+                assertFailure(probes.getLast().probeSender(TestStore.TIMEOUT), Code.UNAVAILABLE, "is closed");
+            }
         }
     }
 

@@ -32,13 +32,10 @@ public record ChangeBatch(
         List<EntityChange> changes) {
     public static final long NO_DEADLINE = Long.MAX_VALUE;
 
-    /** The leader gives this deadline to a late batch that could undo another writer's change, so that every release refuses it. */
+    /** The leader gives this deadline to a batch that could undo another writer's change, so that every release refuses it. */
     public static final long CONFLICT_DEADLINE = 0;
 
-    /**
-     * A deadline is this long after the batch's send time, which the leader derives from it. A writer that sets a later deadline
-     * permits the batch to overwrite what other writers change during the difference.
-     */
+    /** A deadline is at most this long after the batch's send time, which the leader derives from it. */
     public static final long LIFETIME_MILLIS = 5000;
 
     /** The limit on the encoded size. It holds the largest write of one entity. */

@@ -26,7 +26,7 @@ public final class ChangeRule {
      * The latest rule. A store node replays each log entry with the version that the entry names, so the results of a
      * released version must never change. See journal/rule-versions.md.
      */
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
     /** How long a deletion is remembered. An older event creates no row, because it may precede a forgotten deletion. */
     public static final Duration RETENTION = Duration.ofDays(7);

@@ -17,6 +17,10 @@ public enum PeerMethod {
     RELAY_ENTRY(Role.ADMIN),
     /** Appends batches to the leader's log, and returns a proposal ID without waiting for the commit. */
     PROPOSE_ENTRY(Role.ADMIN),
+    /** Like {@link #PROPOSE_ENTRY}, and says how to probe the sender of each batch. */
+    PROPOSE_BATCHES(Role.ADMIN),
+    /** Returns once the client that sent a forwarded batch has answered a probe. */
+    PROBE_SENDER(Role.ADMIN),
     /** Returns the results of a proposal, once it is committed. */
     AWAIT_PROPOSAL(Role.ADMIN),
     ADD_LISTENER(Role.ADMIN),
@@ -35,6 +39,9 @@ public enum PeerMethod {
 
     /** Returns the role that a legacy node presents and requires. See {@link Hello#ACCEPTED}. */
     Role getLegacyRole() {
-        return this == RELAY_ENTRY || this == REPLACE_VOTER || this == OVERRIDE_GUARD ? Role.ADMIN : Role.NODE;
+        return switch (this) {
+            case RELAY_ENTRY, PROPOSE_BATCHES, PROBE_SENDER, REPLACE_VOTER, OVERRIDE_GUARD -> Role.ADMIN;
+            default -> Role.NODE;
+        };
     }
 }

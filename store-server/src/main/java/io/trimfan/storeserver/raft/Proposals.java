@@ -7,24 +7,32 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.storeserver.state.ByteStrings;
 import io.trimfan.storeserver.state.LogEntry;
 import io.trimfan.storeserver.state.ShardStateMachine;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's side of a write. It takes two calls, so that a node can append its entries in order and have several in
+ * The leader's side of a write. Another node makes two calls, so that it can append its entries in order and have several in
  * flight. Thread-safe.
  */
 public final class Proposals {
     static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration HEARTBEAT_RETRY_INTERVAL = Duration.ofMillis(50);
+    private static final Executor DELAYED_EXECUTOR =
+            CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS, Tasks.EXECUTOR);
 
     private final DivisionInfo info;
     private final RatisClient ratis;
@@ -33,11 +41,14 @@ public final class Proposals {
     private final Membership membership;
     private final PeerMonitor monitor;
     private final LateBatchFilter lateBatchFilter = new LateBatchFilter();
-    private final Cache<Long, CompletableFuture<RaftClientReply>> repliesByProposalId =
+    private final Cache<Long, List<CompletableFuture<byte[]>>> resultsByProposalId =
             CacheBuilder.newBuilder().expireAfterWrite(COMMIT_TIMEOUT).build();
 
     /** Starts at random, so that an ID from before a restart matches nothing. */
     private final AtomicLong lastProposalId = new AtomicLong(new SecureRandom().nextLong());
+
+    /** Guarded by {@code this}. */
+    private boolean isAppendScheduled;
 
     Proposals(
             DivisionInfo info,
@@ -54,18 +65,96 @@ public final class Proposals {
         this.monitor = monitor;
     }
 
-    /**
-     * Appends batches, joined as {@link ByteStrings}, and returns the ID to pass to {@link #awaitResults}. It is synchronized
-     * so that {@link #lateBatchFilter} sees the batches in the order of the log.
-     */
-    public synchronized long proposeEntry(byte[] joinedBatches) {
+    /** Like {@link #proposeBatches}, for another node. Returns the ID to pass to {@link #awaitProposal}. */
+    long startProposal(List<ProposedBatch> batches) {
         long proposalId = lastProposalId.incrementAndGet();
-        ShardClock clock = monitor.getClock();
-        long commitMillis = clock.findTimeMillis(System.nanoTime()).orElseGet(clock::getOwnMillis);
-        byte[] filteredBatches = lateBatchFilter.filterBatches(info.getCurrentTerm(), commitMillis, joinedBatches);
-        repliesByProposalId.put(
-                proposalId, ratis.appendEntry(LogEntry.encode(selectRuleVersion(), commitMillis, filteredBatches)));
+        resultsByProposalId.put(
+                proposalId, batches.stream().map(ProposedBatch::result).toList());
+        var _ = proposeBatches(batches);
         return proposalId;
+    }
+
+    /** Blocks until the proposal may be acknowledged, and returns the results of its batches, joined as {@link ByteStrings}. */
+    public byte[] awaitProposal(long proposalId) {
+        List<CompletableFuture<byte[]>> results = resultsByProposalId.asMap().remove(proposalId);
+        if (results == null) {
+            throw new TrimfanException(Code.UNAVAILABLE, "the shard's leader no longer knows proposal %d", proposalId);
+        }
+        return ByteStrings.join(results.stream().map(StoreFutures::awaitResult).toList());
+    }
+
+    /**
+     * Appends {@code batches}, or an empty entry if there are none. Those that wait for a probe follow later. It is synchronized
+     * so that {@link #lateBatchFilter} sees the batches in the order of the log.
+     *
+     * @return a future that completes once the batches that did not wait have their results
+     */
+    synchronized CompletableFuture<?> proposeBatches(List<ProposedBatch> batches) {
+        long nowMillis = getShardMillis();
+        List<CompletableFuture<?>> probes = new ArrayList<>();
+        for (ProposedBatch batch : batches) {
+            probes.add(lateBatchFilter.addBatch(info.getCurrentTerm(), nowMillis, batch));
+        }
+        probes.removeIf(CompletableFuture::isDone);
+        CompletableFuture<?> entries = appendReadyBatches(batches.isEmpty());
+        for (CompletableFuture<?> probe : probes) {
+            var _ = probe.thenRunAsync(this::handleProbeResult, Tasks.EXECUTOR);
+        }
+        return entries;
+    }
+
+    /** The answers to one entry's probes arrive at about the same time, and their batches share an entry too. */
+    private synchronized void handleProbeResult() {
+        if (!lateBatchFilter.isProbing()) {
+            var _ = appendReadyBatches(false);
+        } else if (!isAppendScheduled) {
+            isAppendScheduled = true;
+            DELAYED_EXECUTOR.execute(this::runScheduledAppend);
+        }
+    }
+
+    private synchronized void runScheduledAppend() {
+        isAppendScheduled = false;
+        var _ = appendReadyBatches(false);
+    }
+
+    private CompletableFuture<?> appendReadyBatches(boolean appendsEmptyEntry) {
+        long commitMillis = getShardMillis();
+        List<CompletableFuture<?>> entries = new ArrayList<>();
+        List<ProposedBatch> batches = new ArrayList<>();
+        long byteCount = 0;
+        for (ProposedBatch batch : lateBatchFilter.takeReadyBatches(info.getCurrentTerm(), commitMillis)) {
+            if (!batches.isEmpty() && byteCount + batch.bytes().length > ProposedBatch.TARGET_ENTRY_BYTES) {
+                entries.add(appendEntry(commitMillis, batches));
+                batches = new ArrayList<>();
+                byteCount = 0;
+            }
+            batches.add(batch);
+            byteCount += batch.bytes().length;
+        }
+        if (!batches.isEmpty()) {
+            entries.add(appendEntry(commitMillis, batches));
+        }
+        if (appendsEmptyEntry) {
+            entries.add(appendEntry(commitMillis, List.of()));
+        }
+        return StoreFutures.combineAll(entries.stream());
+    }
+
+    private CompletableFuture<?> appendEntry(long commitMillis, List<ProposedBatch> batches) {
+        CompletableFuture<RaftClientReply> reply =
+                ratis.appendEntry(LogEntry.encode(selectRuleVersion(), commitMillis, ProposedBatch.joinBytes(batches)));
+        return CompletableFuture.runAsync(
+                () -> ProposedBatch.completeBatches(batches, () -> awaitResults(reply)), Tasks.EXECUTOR);
+    }
+
+    private long getShardMillis() {
+        ShardClock clock = monitor.getClock();
+        return clock.findTimeMillis(System.nanoTime()).orElseGet(clock::getOwnMillis);
+    }
+
+    int getRuleVersion() {
+        return stateMachine.getRuleVersion();
     }
 
     /** A rule version starts once every member has it, because a member that lacks it cannot apply the entry. */
@@ -113,11 +202,7 @@ public final class Proposals {
     }
 
     /** Blocks until the entry may be acknowledged, and returns the results of its batches, joined as {@link ByteStrings}. */
-    public byte[] awaitResults(long proposalId) {
-        CompletableFuture<RaftClientReply> future = repliesByProposalId.asMap().remove(proposalId);
-        if (future == null) {
-            throw new TrimfanException(Code.UNAVAILABLE, "the shard's leader no longer knows proposal %d", proposalId);
-        }
+    private byte[] awaitResults(CompletableFuture<RaftClientReply> future) {
         long deadlineNanos = System.nanoTime() + COMMIT_TIMEOUT.toNanos();
         RaftClientReply reply = RatisClient.awaitReply(future, COMMIT_TIMEOUT);
         publishCommit(reply.getLogIndex(), ShardPeers.toNodeId(reply.getServerId()), deadlineNanos);

@@ -74,6 +74,7 @@ public final class RaftReplica implements AutoCloseable {
     private final RaftServer.Division division;
     private final RaftReceiver receiver;
     private final Proposals proposals;
+    private final ForwardedEntries forwardedEntries;
     private final WriteForwarder forwarder;
     private final Membership membership;
     private final SnapshotScheduler snapshots;
@@ -115,7 +116,8 @@ public final class RaftReplica implements AutoCloseable {
         receiver = new RaftReceiver(division, guard, listener::onFailure);
         membership = new Membership(division, ratis, sender, peers);
         proposals = new Proposals(division.getInfo(), ratis, sender, stateMachine, membership, monitor);
-        forwarder = new WriteForwarder(division.getInfo(), peers, proposals);
+        forwardedEntries = new ForwardedEntries(self.id(), peers, proposals);
+        forwarder = new WriteForwarder(division.getInfo(), forwardedEntries, proposals);
         snapshots = new SnapshotScheduler(division, stateMachine, ratis, sender, options.snapshotBytes());
         handover = new LeaderHandover(division, ratis, sender);
         relay = new EntryRelay(division, membership::listVoterSets, peers, monitor);
@@ -357,6 +359,10 @@ public final class RaftReplica implements AutoCloseable {
 
     public Proposals getProposals() {
         return proposals;
+    }
+
+    public ForwardedEntries getForwardedEntries() {
+        return forwardedEntries;
     }
 
     public WriteForwarder getForwarder() {

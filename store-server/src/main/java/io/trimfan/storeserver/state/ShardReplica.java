@@ -118,10 +118,16 @@ public interface ShardReplica {
      * voters has the batch on disk and knows that it is committed, or fails within 3 s.
      *
      * <p>After {@code UNAVAILABLE} (no leader, a timeout, or an earlier pending batch has not arrived) and {@code
-     * RESOURCE_EXHAUSTED} (a full queue, or a late batch that conflicts), the writer sends its pending batches again in order, through any replica. Other codes are
+     * RESOURCE_EXHAUSTED} (a full queue, or a conflicting batch whose sender did not answer a probe), the writer sends its pending batches again in order, through any replica. Other codes are
      * final, and mean that no change of the batch was applied.
+     *
+     * @param probe null for a client whose protocol version has no probes
      */
-    CompletableFuture<Commit> submitBatch(byte[] encodedBatch);
+    CompletableFuture<Commit> submitBatch(byte[] encodedBatch, @Nullable SenderProbe probe);
+
+    default CompletableFuture<Commit> submitBatch(byte[] encodedBatch) {
+        return submitBatch(encodedBatch, null);
+    }
 
     /** Opens a scan that has every change that was committed before this call. At most 4 are open at once. */
     CompletableFuture<Scan> openScan();

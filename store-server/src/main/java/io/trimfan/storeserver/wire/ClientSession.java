@@ -47,6 +47,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     private static final int MAX_REQUEST_BYTES = ChangeBatch.MAX_BYTES + Integer.BYTES;
     private static final long MAX_INLINE_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int MIN_PROTOCOL_VERSION_WITH_DEADLINES = 3;
+    private static final int MIN_PROTOCOL_VERSION_WITH_PROBES = 4;
     private static final int CHANGE_PAGE_SIZE = 4096;
     private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(8 << 20, 16 << 20);
 
@@ -54,6 +55,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     private final Credentials credentials;
     private final ShardReplica replica;
     private final ReadScheduler reads;
+    private final ClientProbes probes;
     private final long generation;
     private int protocolVersion = StoreMessage.MIN_PROTOCOL_VERSION;
     private volatile long lastReadNanos;
@@ -66,6 +68,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
         this.credentials = credentials;
         this.replica = replica;
         this.reads = reads;
+        probes = new ClientProbes(channel);
         generation = replica.getGeneration();
     }
 
@@ -79,6 +82,10 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Envelope envelope) {
+        if (authenticated && envelope.message() instanceof StoreMessage.Probe) {
+            probes.recordAnswer(envelope.requestId());
+            return;
+        }
         if (!(envelope.message() instanceof Request<?> request)
                 || authenticated == (request instanceof Request.Hello)) {
             throw new ProtocolException(
@@ -242,7 +249,8 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
                 && replica.supportsDeadlines()) {
             throw new TrimfanException(Code.UNAVAILABLE, "a batch has no deadline, which the shard requires");
         }
-        return replica.submitBatch(batch).thenApply(commit -> new Reply.Committed(commit.index(), commit.outcomes()));
+        return replica.submitBatch(batch, protocolVersion >= MIN_PROTOCOL_VERSION_WITH_PROBES ? probes : null)
+                .thenApply(commit -> new Reply.Committed(commit.index(), commit.outcomes()));
     }
 
     @Override

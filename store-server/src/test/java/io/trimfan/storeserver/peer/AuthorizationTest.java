@@ -94,7 +94,8 @@ final class AuthorizationTest {
                         .isEqualTo(
                                 switch (method) {
                                     case GET_STATE -> List.of("node");
-                                    case RELAY_ENTRY, REPLACE_VOTER, OVERRIDE_GUARD -> List.of("admin");
+                                    case RELAY_ENTRY, PROPOSE_BATCHES, PROBE_SENDER, REPLACE_VOTER, OVERRIDE_GUARD ->
+                                        List.of("admin");
                                     default -> List.of("node", "admin");
                                 });
             }

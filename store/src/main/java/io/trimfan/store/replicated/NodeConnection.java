@@ -18,6 +18,7 @@ import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
 import io.trimfan.store.wire.StoreCodec;
+import io.trimfan.store.wire.StoreMessage;
 import io.trimfan.store.wire.StoreMessage.Envelope;
 import io.trimfan.transport.ProtocolException;
 import java.util.LinkedHashMap;
@@ -85,6 +86,10 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Envelope envelope) {
+        if (envelope.message() instanceof StoreMessage.Probe probe) {
+            var _ = channel.writeAndFlush(StoreCodec.encode(envelope.requestId(), probe), channel.voidPromise());
+            return;
+        }
         PendingCall call = pendingCalls.get(envelope.requestId());
         if (call == null || !(envelope.message() instanceof Reply reply)) {
             throw new ProtocolException("unexpected message with requestId=%d", envelope.requestId());

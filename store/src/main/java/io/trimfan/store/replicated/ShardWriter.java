@@ -120,13 +120,6 @@ final class ShardWriter {
         /** A retry sends one batch until that is committed, since every copy of a batch takes space in the log. */
         private int windowSize = MAX_IN_FLIGHT_COUNT;
 
-        /**
-         * Is added to a batch's send time. It grows with each refusal, because a writer whose batches are always late could
-         * otherwise never change an entity that others change often.
-         */
-        private long delayAllowanceNanos;
-
-        private boolean isTimeoutRestarted;
         private long progressNanos = scheduler.getNanoTime();
         private @Nullable NodeConnection replica;
         private @Nullable Throwable lastFailure;
@@ -188,8 +181,7 @@ final class ShardWriter {
             }
             Batch batch = batches.get(index);
             long sentNanos = scheduler.getNanoTime();
-            long allowanceNanos = delayAllowanceNanos;
-            long lifetimeNanos = MILLISECONDS.toNanos(ChangeBatch.LIFETIME_MILLIS) + allowanceNanos;
+            long lifetimeNanos = MILLISECONDS.toNanos(ChangeBatch.LIFETIME_MILLIS);
             long remainingNanos = progressNanos + TIMEOUT_NANOS - DEADLINE_MARGIN_NANOS - sentNanos;
             byte[] bytes = new ChangeBatch(
                             writerId,
@@ -213,25 +205,13 @@ final class ShardWriter {
                 }
                 TrimfanException cause = StoreFutures.translateFailure(failure);
                 if (cause.getCode() == Code.RESOURCE_EXHAUSTED && index == firstPendingIndex) {
-                    extendDeadline(
-                            2 * allowanceNanos + scheduler.getNanoTime() - sentNanos, remainingNanos < lifetimeNanos);
+                    // The answer to the next copy's probe would otherwise wait behind the later batches again.
+                    windowSize = 1;
                 }
                 if (target.equals(replica)) {
                     acceptFailure(cause);
                 }
             });
-        }
-
-        /**
-         * Lets the next copy of a refused batch be late by {@code allowanceNanos}. A deadline that the timeout has shortened
-         * makes every copy look late, so the timeout then restarts, but only once.
-         */
-        private void extendDeadline(long allowanceNanos, boolean wasShortened) {
-            delayAllowanceNanos = Math.clamp(allowanceNanos, delayAllowanceNanos, TIMEOUT_NANOS);
-            if (wasShortened && !isTimeoutRestarted) {
-                isTimeoutRestarted = true;
-                progressNanos = scheduler.getNanoTime();
-            }
         }
 
         private void acceptReply(int index, Reply.Committed reply) {

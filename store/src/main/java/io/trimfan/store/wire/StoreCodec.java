@@ -42,6 +42,7 @@ public final class StoreCodec {
     private static final int WRITE = 70;
     private static final int SCAN = 71;
     private static final int LIST_IDS = 72;
+    private static final int PROBE = 80;
     private static final int FAILURE = 96;
     private static final int STATUS = 97;
     private static final int ROWS = 98;
@@ -123,6 +124,7 @@ public final class StoreCodec {
                 yield WRITE;
             }
             case Request.Scan _ -> SCAN;
+            case StoreMessage.Probe _ -> PROBE;
             case Reply.Failure failure -> {
                 writeString(body, failure.code().name());
                 writeString(body, failure.message());
@@ -218,6 +220,7 @@ public final class StoreCodec {
                         body.isReadable() ? Long.valueOf(body.readLongLE()) : null);
             case WRITE -> new Request.Write(readBytes(body));
             case SCAN -> new Request.Scan();
+            case PROBE -> new StoreMessage.Probe();
             case FAILURE -> new Reply.Failure(Code.valueOf(readString(body)), readString(body));
             case STATUS, STATUS_WITH_TIME ->
                 new Reply.Status(

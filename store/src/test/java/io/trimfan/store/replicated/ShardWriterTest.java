@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,19 +63,21 @@ class ShardWriterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {150, 700, 2000, 2900})
-    void slowWriterChangesAnEntityThatOthersKeepChanging(long delayMillis) {
-        CompletableFuture<?> write = startWrite(delayMillis, this::commitUnlessLate);
+    @ValueSource(longs = {150, 700, 2000, 2900, 4900})
+    void slowWriterRepeatsARefusedBatch(long delayMillis) {
+        AtomicInteger copyCount = new AtomicInteger();
+        CompletableFuture<?> write = startWrite(
+                delayMillis, deadline -> copyCount.incrementAndGet() == 1 ? REFUSAL : commitUnlessExpired(deadline));
 
-        scheduler.advanceToMillis(15_000);
+        scheduler.advanceToMillis(10_000);
 
         assertThat(write).isCompleted();
     }
 
     @Test
-    @ExpectedToFail("K471: the timeout bounds the delay that a repeated batch is allowed")
+    @ExpectedToFail("K471: a copy that takes over 5 s to arrive has passed its deadline")
     void verySlowWriterChangesAnEntityThatOthersKeepChanging() {
-        CompletableFuture<?> write = startWrite(6000, this::commitUnlessLate);
+        CompletableFuture<?> write = startWrite(6000, this::commitUnlessExpired);
 
         scheduler.advanceToMillis(30_000);
 
@@ -83,9 +86,9 @@ class ShardWriterTest {
 
     @ParameterizedTest
     @ValueSource(longs = {3000, 6000, 9000})
-    void writeOutlastsAnOutageAlthoughOthersChangeItsEntity(long outageMillis) {
+    void writeOutlastsAnOutage(long outageMillis) {
         CompletableFuture<?> write =
-                startWrite(1, deadline -> getNowMillis() < outageMillis ? NO_LEADER : commitUnlessLate(deadline));
+                startWrite(1, deadline -> getNowMillis() < outageMillis ? NO_LEADER : commitUnlessExpired(deadline));
 
         scheduler.advanceToMillis(outageMillis + 1000);
 
@@ -96,7 +99,7 @@ class ShardWriterTest {
     void writeThatIsAlwaysRefusedFailsAfterItsLastDeadline() {
         CompletableFuture<Long> failureMillis = startWrite(1, _ -> REFUSAL).handle((_, _) -> getNowMillis());
 
-        scheduler.advanceToMillis(21_000);
+        scheduler.advanceToMillis(11_000);
 
         assertThat(failureMillis.resultNow()).isGreaterThan(deadlines.getLast());
     }
@@ -105,9 +108,9 @@ class ShardWriterTest {
         return NANOSECONDS.toMillis(scheduler.getNanoTime());
     }
 
-    private Reply commitUnlessLate(long deadlineMillis) {
-        return getNowMillis() - (deadlineMillis - ChangeBatch.LIFETIME_MILLIS) > 100
-                ? REFUSAL
+    private Reply commitUnlessExpired(long deadlineMillis) {
+        return getNowMillis() > deadlineMillis
+                ? new Reply.Failure(Code.UNAVAILABLE, "a batch arrived after its deadline")
                 : new Reply.Committed(1, List.of());
     }
 
