@@ -1,4 +1,4 @@
-# K305: a killed root's write overtook its client's later changes (partly fixed)
+# K305: a killed root's write overtook its client's later changes
 
 **Found by** an independent tester (a model) of the core. The link from a root to the store's leader dropped packets for under 1 s, and the
 root was killed with a write in transit. The client continued on another root with a newer value and a deletion. Both were acknowledged, and
@@ -7,7 +7,7 @@ then undone.
 **Cause.** The dead root's kernel retransmitted the batch within its deadline of 9.5 s, and the shard ordered only the batches of one writer.
 A batch that waited in a paused follower had the same effect.
 
-**Fix.** It changes no stored format, protocol or rule version.
+**First fix.** It changed no stored format, protocol or rule version.
 
 - A batch's deadline is now 5 s after it is sent, so the leader can derive the send time.
 - The leader remembers which entities each writer has changed in the last 5 s (`LateBatchFilter`). If a batch is over 100 ms late, and another writer has
@@ -18,24 +18,38 @@ A batch that waited in a paused follower had the same effect.
 
 The tester's script and the variant with a paused follower each went from 3 wrong trials of 3 to none.
 
-**Still open.** A batch that has left the root's machine can overtake a change if it reaches the log within 100 ms of being sent, so the kill and the
-client's next change must both fall into that time. A repetition after a refusal also has its allowance. Batches of release 0.2.0 have no deadline, and are not checked.
+**What that left open.** A batch that had left the root's machine could overtake a change if it reached the log within 100 ms of being sent, or within
+its allowance after a refusal. Batches of release 0.2.0 have no deadline, and are not checked.
+
+**Second fix: the leader probes the sender.** No bound on the delay can tell a dead sender from a slow one, so the leader asks.
+
+- A batch conflicts if another writer's change of one of its entities is waiting, or was appended at most 500 ms before the batch's send time or later, or if that
+  time precedes the leader's term. The margin covers the nodes' different estimates of the shard's time.
+- The leader sends the client a `Probe` (protocol version 4), through the follower if that forwarded the batch (`PROPOSE_BATCHES`, `PROBE_SENDER`). The
+  client's event loop returns it.
+- Until then, the batch waits, and so does every later batch with one of its entities or of its writer. Other batches pass.
+- Without an answer in 250 ms, or in 2 s for a writer that was refused in the last 10 s, the batch is refused as before.
+- The allowance and the restart of the write timeout are deleted, so a call waits at most 10 s again.
+
+**Why that suffices.** Suppose that batch X follows change Y of the same entity in the log, and a client sent Y after X's root had died. Y arrived
+after X was sent, so X conflicts. Y also arrived before X, since it would have waited otherwise. X's probe therefore left after Y had arrived, and a
+dead root cannot have answered it. A new term refuses every waiting batch, because another leader may have appended changes meanwhile.
+
+A client of an earlier protocol version, and a batch that a follower forwards before its shard has rule version 4, get the first fix's rule.
 
 **Designs that were not built.**
 
 - Refusing every conflict, however short the delay: writers that share an entity would refuse each other on nearly every batch.
-- Asking the sender whether it is alive: the answer can be delayed like the batch, so the leader would have to hold back conflicting batches
-  until it arrives, also for those that a follower forwards. That could close the rest, but needs new client and peer messages.
+- Refusing, and reserving the entities for the repetition: it needs no new message, but N roots that share a counter would each commit once per N commits.
+- Holding the whole log during a probe: simpler, but one distant or paused root would delay every write of the shard.
 - `SO_LINGER` alone: it does not reach a batch in a proxy or a follower.
 
 **Valkey** does not have the mistake, because its script replaces only an entity that is still as the writer read it. A killed writer's script, delayed
 by a proxy, changed nothing after a later write, a deletion, or the deletion of an absent entity. Without a later change it applied.
 
-**Tests.** `FailedWriteTest.delayedBatchOfADeadWriterDoesNotOverwriteALaterChange` replaces the test of that name in `EntryApplierTest`, which ran below the leader's
-check. Also `FailedWriteTest.liveWriterRepeatsALateBatchThatConflicts`, `LateBatchFilterTest`, `ShardWriterTest` and `NodeConnectorTest`.
-`LateBatchFilterTest.slightlyLateBatchIsRefusedAfterAnotherWritersChange` is expected to fail.
+**Tests.** `LateBatchFilterTest`, `SenderProbeTest`, `NodeConnectorTest`, and in `FailedWriteTest`, `clientAnswersProbesUntilItCloses`,
+`delayedBatchOfADeadWriterDoesNotOverwriteALaterChange` and `liveWriterRepeatsALateBatchThatConflicts`.
 
-**Cost.** The leader decodes each batch once more, and keeps 8 bytes per change for 5 s. A refused batch takes another commit and 75 ms, also if it has event times.
-A copy that takes over 5 s to reach the log is refused and repeated. After 4.5 s without progress, the 10 s timeout shortens the deadline, so the batch
-looks late. Its refusal then restarts the timeout once, so a call, or a stopping root, can wait up to 20 s. A root that has deadlines but lacks this fix gets 503 there instead.
-Two roots that wrote one entity from 16 threads had no failed call, and were no slower, in one run of 12 s.
+**Cost.** The leader decodes each batch once more, and keeps 8 bytes per change for 5.5 s. A conflicting batch takes a round trip to its client, and a refused one
+another commit and 75 ms, also if it has event times. A root that is paused or cut off with such a batch delays the other writers of its entities by the probe's timeout.
+A copy that takes over 5 s to reach the log is refused and repeated.

@@ -7,8 +7,8 @@
 **Cause.** The first copy is refused as late. By then the retry timer has queued more copies on the link, so the one with a delay allowance
 misses that too.
 
-**Fix.** None. An allowance for the timer's copies would let those of a killed root through, and a flag for unchecked copies needs a new
-batch format. K305's fix stays, because that bug silently undid acknowledged changes.
+**Fix.** Partial. The leader now [probes the sender](k305-killed-root-write-overtakes.md) instead of refusing a late copy, and the allowance is gone. A write still fails
+if each copy takes over 5 s, with or without a conflict, or if the probe's answer waits over 2 s behind the root's other copies. The slow links were not measured again.
 
 **Test.** `ShardWriterTest.verySlowWriterChangesAnEntityThatOthersKeepChanging`, expected to fail. Its copies have a fixed delay instead of
 a shared link.

@@ -141,7 +141,7 @@ final class LocalReplica implements ShardReplica {
     }
 
     @Override
-    public CompletableFuture<Scan> openScan() {
+    public CompletableFuture<Scan> openScan(boolean isImporter) {
         long startNanos = System.nanoTime();
         return CompletableFuture.supplyAsync(
                 () -> {
@@ -157,6 +157,9 @@ final class LocalReplica implements ShardReplica {
                             throw describeUnavailability();
                         }
                         try (ShardReader reader = replica.openReader()) {
+                            if (!isImporter) {
+                                reader.checkImportFinished();
+                            }
                             return reader.openScan(scanPermits::release);
                         }
                     } catch (RuntimeException e) {

@@ -192,7 +192,7 @@ final class ReplicationTest {
         ShardReplica replica = store.getReplica(1);
         long index = writeRows(replica, ROW_COUNT, 1).index();
 
-        try (Scan scan = replica.openScan().join()) {
+        try (Scan scan = replica.openScan(false).join()) {
             List<EntityChange> entities = new ArrayList<>(scan.readEntities(1));
             writeRows(replica, 2 * ROW_COUNT, 2);
             entities.addAll(scan.readEntities(1 << 20));

@@ -128,8 +128,8 @@ public interface FeatureStore extends AutoCloseable {
     CompletableFuture<?> importEntities(List<GroupLayout> layouts, List<EntityChange> imports);
 
     /**
-     * Blocks until an empty SQLite store is durably marked as being filled by this instance, or is no longer marked. Every
-     * other instance refuses to read or write a marked store, also after this process has ended. Other kinds of store have no such mark.
+     * Blocks until an empty SQLite or replicated store is durably marked as being filled by this instance, or is no longer marked. Every
+     * other instance refuses to read or write a marked store, also after this process has ended. Valkey and Redis have no such mark.
      */
     void setImporting(boolean importing);
 

@@ -191,7 +191,7 @@ public final class ChangeRule {
             }
             case DELETE -> state.applyDeletion(eventMillis);
             case EXPIRE -> ChangeOutcome.ofApplied(previous.hasRow());
-            case IMPORT, IMPORT_PART, FENCE, UNFENCE ->
+            case IMPORT, IMPORT_PART, FENCE, UNFENCE, START_IMPORT, FINISH_IMPORT ->
                 throw invalidArgument("a change of kind=%s is not an event", change.kind());
         };
         return new Result(outcome, state.encode());

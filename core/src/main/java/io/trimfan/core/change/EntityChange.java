@@ -36,13 +36,21 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
          */
         FENCE,
         /** Undoes {@link #FENCE}, in the same form. */
-        UNFENCE;
+        UNFENCE,
+        /**
+         * Makes a shard of the replicated store refuse reads, and every change but an import. It is alone in its batch. Its outcome is
+         * {@code APPLIED_TO_EXISTING} if the shard had an unfinished import.
+         */
+        START_IMPORT,
+        /** Undoes {@link #START_IMPORT}, in the same form. */
+        FINISH_IMPORT;
 
         /** Returns the first {@link ChangeRule#VERSION} that applies this kind safely. */
         public int getMinRuleVersion() {
             return switch (this) {
                 case WRITE, DELETE, UPDATE, EXPIRE -> 1;
                 case IMPORT, IMPORT_PART, FENCE, UNFENCE -> 2;
+                case START_IMPORT, FINISH_IMPORT -> 4;
             };
         }
     }
@@ -83,6 +91,10 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
 
     public static EntityChange ofFence(boolean fenced, long ownerId) {
         return new EntityChange(fenced ? Kind.FENCE : Kind.UNFENCE, Scope.USER, ownerId, StoredEntity.ABSENT);
+    }
+
+    public static EntityChange ofImportMark(boolean importing) {
+        return new EntityChange(importing ? Kind.START_IMPORT : Kind.FINISH_IMPORT, Scope.USER, 0, StoredEntity.ABSENT);
     }
 
     public static EntityChange ofImport(Scope scope, long id, StoredEntity entity) {

@@ -295,7 +295,8 @@ public final class RaftReplica implements AutoCloseable {
         DivisionInfo info = division.getInfo();
         Long proofAgeMs = findAgeMs(findAcknowledgementProof());
         Long leaderProofAgeMs = findAgeMs(proofs.findProof());
-        boolean readable = proofAgeMs != null && proofAgeMs < MAX_READABLE_AGE.toMillis();
+        boolean isImporting = stateMachine.isImporting();
+        boolean readable = !isImporting && proofAgeMs != null && proofAgeMs < MAX_READABLE_AGE.toMillis();
         boolean writable = leaderProofAgeMs != null
                 && Math.max(leaderProofAgeMs, proofs.getTimeSinceApply().toMillis()) < MAX_WRITABLE_AGE.toMillis();
         List<StoreMember> members = membership.listMembers();
@@ -311,6 +312,8 @@ public final class RaftReplica implements AutoCloseable {
             detail = leader == null ? "no leader is known" : "not up to date with a leader that a majority confirms";
         } else if (spaceShortage != null) {
             detail = spaceShortage;
+        } else if (isImporting) {
+            detail = NodeStatus.UNFINISHED_IMPORT_DETAIL;
         } else if (stateMachine.isFenced()) {
             detail = WriteFence.MESSAGE;
         }

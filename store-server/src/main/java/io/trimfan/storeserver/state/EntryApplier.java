@@ -51,6 +51,7 @@ final class EntryApplier {
     private volatile LogClock clock;
     private volatile int ruleVersion;
     private volatile boolean isFenced;
+    private volatile boolean isImporting;
     private AppliedState state;
 
     EntryApplier(Database database, int maxHistoryEntityCount, LongConsumer changeCounter) {
@@ -63,13 +64,14 @@ final class EntryApplier {
         byte[] version = database.readValue(Keys.RULE_VERSION);
         ruleVersion = version == null ? 1 : version[0];
         isFenced = database.readValue(Keys.FENCE) != null;
+        isImporting = database.readValue(Keys.IMPORT_MARK) != null;
         byte[] time = database.readValue(Keys.CLOCK);
         clock = new LogClock(time == null ? 0 : Longs.fromByteArray(time), new ChangeRule(storedLayouts::get));
     }
 
     /** Any thread may call this. */
     ShardReader openReader() {
-        return new ShardReader(database, clock);
+        return new ShardReader(database, clock, isImporting);
     }
 
     /** Any thread may call this. */
@@ -80,6 +82,11 @@ final class EntryApplier {
     /** Any thread may call this. */
     boolean isFenced() {
         return isFenced;
+    }
+
+    /** Any thread may call this. */
+    boolean isImporting() {
+        return isImporting;
     }
 
     TermIndex getLastEntry() {
@@ -116,8 +123,10 @@ final class EntryApplier {
         transaction.writeValue(Keys.APPLIED_STATE, state.encode());
         transaction.writeValue(Keys.CLOCK, Longs.toByteArray(entry.commitTimeMillis()));
         boolean hasFence = transaction.readValue(Keys.FENCE) != null;
+        boolean hasImportMark = transaction.readValue(Keys.IMPORT_MARK) != null;
         transaction.commit();
         isFenced = hasFence;
+        isImporting = hasImportMark;
         clock = new LogClock(entry.commitTimeMillis(), clock.rule());
         changeCounter.accept(changedEntities.size());
         return results;
@@ -136,6 +145,10 @@ final class EntryApplier {
         byte[] fenceResult = ShardFence.interceptBatch(entryTransaction, index, batch);
         if (fenceResult != null) {
             return fenceResult;
+        }
+        byte[] markResult = ImportMark.interceptBatch(entryTransaction, index, batch);
+        if (markResult != null) {
+            return markResult;
         }
         Transaction transaction = entryTransaction.beginNested();
         Map<Long, GroupLayout> batchLayouts = new HashMap<>();

@@ -21,6 +21,9 @@ final class Keys {
     /** Exists while the shard has a {@link io.trimfan.store.backend.WriteFence}. */
     static final byte[] FENCE = {'f'};
 
+    /** Exists while the shard has an {@link ImportMark}. */
+    static final byte[] IMPORT_MARK = {'i'};
+
     static final byte[] ENTITY_PREFIX = {'e'};
     static final byte[] HISTORY_PREFIX = {'h'};
     static final byte[] LAYOUT_PREFIX = {'l'};

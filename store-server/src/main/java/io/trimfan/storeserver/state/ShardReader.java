@@ -1,9 +1,12 @@
 package io.trimfan.storeserver.state;
 
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.LiveRow;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.IdPage;
+import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
 import io.trimfan.storeserver.state.ShardReplica.Proof;
 import io.trimfan.storeserver.state.ShardReplica.Rows;
@@ -19,10 +22,19 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReader implements AutoCloseable {
     private final Database database;
     private final LogClock clock;
+    private final boolean isImporting;
 
-    ShardReader(Database database, LogClock clock) {
+    ShardReader(Database database, LogClock clock, boolean isImporting) {
         this.database = database.retain();
         this.clock = clock;
+        this.isImporting = isImporting;
+    }
+
+    /** Throws if the shard had an {@link ImportMark} when this reader was opened. */
+    public void checkImportFinished() {
+        if (isImporting) {
+            throw new TrimfanException(Code.FAILED_PRECONDITION, "%s", NodeStatus.UNFINISHED_IMPORT_DETAIL);
+        }
     }
 
     /**
@@ -30,6 +42,10 @@ public final class ShardReader implements AutoCloseable {
      * time. After an outage, the first proofs precede the first new entry.
      */
     public Rows readRows(Scope[] scopes, long[] ids, long maxBytes, Proof proof, long proofMillis) {
+        // A fetch without keys asks only for the index, which the importer needs.
+        if (ids.length > 0) {
+            checkImportFinished();
+        }
         long timeMillis = Math.max(proofMillis, clock.timeMillis());
         byte[] @Nullable [] rows = new byte[ids.length][];
         long[] ttlMillis = {};
@@ -64,6 +80,7 @@ public final class ShardReader implements AutoCloseable {
 
     /** Returns the IDs that follow a random key, wrapping around at the end of the scope. */
     public long[] sampleIds(Scope scope, int maxIdCount) {
+        checkImportFinished();
         byte[] prefix = Keys.ofScope(scope);
         try (Database.Cursor tail = database.openCursor(
                         prefix, Keys.ofEntity(scope, ThreadLocalRandom.current().nextLong()));
@@ -78,6 +95,7 @@ public final class ShardReader implements AutoCloseable {
     }
 
     public long[] listIds(Scope scope, @Nullable Long lastId) {
+        checkImportFinished();
         byte[] prefix = Keys.ofScope(scope);
         try (Database.Cursor cursor =
                 database.openCursor(prefix, lastId == null ? prefix : Keys.ofEntity(scope, lastId))) {
@@ -90,6 +108,8 @@ public final class ShardReader implements AutoCloseable {
     }
 
     public ChangePage readChanges(long afterIndex, int maxEntityCount, Proof proof) {
+        // Otherwise the feed would confirm the absences that a root has cached.
+        checkImportFinished();
         return ChangeHistory.readPage(database, afterIndex, maxEntityCount, proof);
     }
 

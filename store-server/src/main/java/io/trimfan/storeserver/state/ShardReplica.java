@@ -129,6 +129,10 @@ public interface ShardReplica {
         return submitBatch(encodedBatch, null);
     }
 
-    /** Opens a scan that has every change that was committed before this call. At most 4 are open at once. */
-    CompletableFuture<Scan> openScan();
+    /**
+     * Opens a scan that has every change that was committed before this call. At most 4 are open at once.
+     *
+     * @param isImporter whether the caller is verifying its own unfinished import, which every other read is refused for
+     */
+    CompletableFuture<Scan> openScan(boolean isImporter);
 }

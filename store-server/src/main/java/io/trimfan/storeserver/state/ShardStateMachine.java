@@ -178,6 +178,11 @@ public final class ShardStateMachine extends BaseStateMachine {
         return current != null && current.isFenced();
     }
 
+    public boolean isImporting() {
+        EntryApplier current = applier;
+        return current != null && current.isImporting();
+    }
+
     /** Returns the highest rule version of the applied entries. */
     public int getRuleVersion() {
         return requireNonNull(applier).getRuleVersion();

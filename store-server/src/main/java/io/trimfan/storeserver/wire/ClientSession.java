@@ -157,9 +157,9 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
                         proof -> proof.index() >= minIndex,
                         () -> new Reply.Sample(EntityKey.listKeys(scope, replica.listIds(scope, lastId))));
             case Request.Write(byte[] batch) -> submitBatch(batch);
-            case Request.Scan _ -> {
+            case Request.Scan(boolean isImporter) -> {
                 if (scan == null) {
-                    scan = replica.openScan().thenApply(ScanCursor::new);
+                    scan = replica.openScan(isImporter).thenApply(ScanCursor::new);
                 }
                 yield scan.thenCompose(cursor -> reads.submitRead(_ -> true, cursor::readPage));
             }

@@ -3,6 +3,7 @@ package io.trimfan.storeserver.wire;
 import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.trimfan.core.TrimfanException.Code;
@@ -22,6 +23,7 @@ import io.trimfan.store.RecordingListener;
 import io.trimfan.store.RowRead;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.StoreScan;
+import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.TestStore;
 import io.trimfan.storeserver.state.ShardReplica;
 import java.io.IOException;
@@ -35,7 +37,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The contract of every store, on two shards of real nodes. */
 class ReplicatedStoreTest extends FeatureStoreContract {
@@ -132,7 +133,6 @@ class ReplicatedStoreTest extends FeatureStoreContract {
     }
 
     @Test
-    @ExpectedToFail("K426: the replicated store has no mark of an unfinished import")
     void unfinishedImportIsNotRead() {
         try (FeatureStore source = FeatureStore.open("sqlite:" + directory.resolve("source"))) {
             awaitResult(source.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags"))));
@@ -145,6 +145,55 @@ class ReplicatedStoreTest extends FeatureStoreContract {
         try (FeatureStore reader = FeatureStore.open(nodes.getUri())) {
             assertFailure(reader.fetchRows(CANDIDATE, new long[] {2}), Code.UNAVAILABLE, "has not finished");
         }
+    }
+
+    @Test
+    void onlyTheImporterUsesAStoreUntilItsImportFinishes() throws IOException {
+        List<EntityWrite> writes = createWrites(1, 1, createGroup("tags"));
+        int nodeId = 1 + 3 * new EntityKey(CANDIDATE, 1).computeShard(2);
+        try (FeatureStore source = FeatureStore.open("sqlite:" + directory.resolve("source"));
+                FeatureStore other = FeatureStore.open(nodes.getUri())) {
+            long revision = awaitResult(source.writeRows(CANDIDATE, writes))[0];
+            store.setImporting(true);
+            try (StoreScan scan = source.openScan()) {
+                importEntities(scan, store);
+            }
+            nodes.stopNodes(nodeId);
+            nodes.startNodes(nodeId);
+            nodes.awaitWritable(nodeId);
+
+            NodeStatus status = nodes.getReplica(nodeId).getStatus();
+            assertThat(status.readable()).isFalse();
+            assertThat(status.acceptsChanges()).isFalse();
+            assertThatThrownBy(() -> nodes.getReplica(nodeId).readChanges(0, 1))
+                    .hasMessageContaining("has not finished");
+            assertThatThrownBy(() -> nodes.getReplica(nodeId).sampleIds(CANDIDATE, 1))
+                    .hasMessageContaining("has not finished");
+            assertFailure(other.writeRows(CANDIDATE, writes), Code.FAILED_PRECONDITION, "has not finished");
+            assertThatThrownBy(other::openScan).hasMessageContaining("has not finished");
+            assertThatThrownBy(() -> other.setImporting(true)).hasMessageContaining("has not finished");
+            assertFailure(other.fetchRows(CANDIDATE, new long[] {1}), Code.UNAVAILABLE, "has not finished");
+            try (StoreScan scan = store.openScan()) {
+                assertThat(scan.readEntities()).hasSize(1);
+            }
+
+            store.setImporting(false);
+
+            assertThat(awaitResult(other.fetchRows(CANDIDATE, new long[] {1}))[0].getRevision())
+                    .isEqualTo(revision);
+            awaitResult(other.writeRows(CANDIDATE, writes));
+        }
+    }
+
+    @Test
+    void storeWithARowIsNotMarkedForAnImport() {
+        awaitResult(store.writeRows(CANDIDATE, createWrites(1, 1, createGroup("tags"))));
+
+        assertThatThrownBy(() -> store.setImporting(true)).hasMessageContaining("is not empty");
+
+        assertThat(awaitResult(
+                        store.fetchRows(CANDIDATE, LongStream.range(0, 20).toArray()))[1])
+                .isNotNull();
     }
 
     @Test

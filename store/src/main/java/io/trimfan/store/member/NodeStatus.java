@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What one node knows about itself and its shard.
  *
  * @param storeId null until the node has joined a store
- * @param readable whether the node serves rows, which requires a proof under 30 s old
+ * @param readable whether the node serves rows, which requires a proof under 30 s old and no unfinished import
  * @param writable whether, in the last 3 s, the node has reached its leader and applied a new log entry, and
  *     its shard has disk space for writes
  * @param voting whether the node is a voter and its vote guard lets it vote
@@ -34,9 +34,13 @@ public record NodeStatus(
         @Nullable Long proofAgeMs,
         String detail,
         List<StoreMember> members) {
-    /** A fenced shard is {@link #writable}, since it must commit the fence's removal. Only {@link #detail} shows the fence. */
+    public static final String UNFINISHED_IMPORT_DETAIL =
+            "a restore or copy into the feature store has not finished, so it may lack rows; wait for that command, or if"
+                    + " it has failed or was killed, repeat it with a new store";
+
+    /** A shard with a fence or an unfinished import is {@link #writable}, since it must commit their end. Only {@link #detail} shows them. */
     public boolean acceptsChanges() {
-        return writable && !detail.equals(WriteFence.MESSAGE);
+        return writable && !detail.equals(WriteFence.MESSAGE) && !detail.equals(UNFINISHED_IMPORT_DETAIL);
     }
 
     /** Returns the voters of this node's shard. */

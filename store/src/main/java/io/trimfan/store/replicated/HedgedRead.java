@@ -81,6 +81,13 @@ final class HedgedRead<R extends Reply> {
             // Waiting would delay the request's other candidates, and a root would take the delay for overload.
             result.completeExceptionally(
                     new TrimfanException(Code.UNAVAILABLE, "no replica of feature store shard %d is reachable", shard));
+        } else if (replica == null
+                && !waiting
+                && request instanceof Request.Fetch
+                && lastFailure instanceof TrimfanException refusal
+                && refusal.getCode() == Code.FAILED_PRECONDITION) {
+            // The shard has an unfinished import. One replica's refusal is not final, because that one may lag.
+            result.completeExceptionally(new TrimfanException(Code.UNAVAILABLE, "%s", refusal.getMessage()));
         } else if (replica == null) {
             setTimer(staleReply == null ? RETRY_DELAY_NANOS : HedgePolicy.MIN_DELAY_NANOS, this::retryFailedReplicas);
         } else if (waiting && waitedNanos < delayNanos) {

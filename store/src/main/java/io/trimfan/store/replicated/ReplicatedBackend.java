@@ -3,6 +3,9 @@ package io.trimfan.store.replicated;
 import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
@@ -35,6 +38,7 @@ public final class ReplicatedBackend implements StoreBackend {
     private final NodeConnector connector;
     private final ConnectionPool pool;
     private final List<ShardClient> shards;
+    private volatile boolean isImporting;
 
     private ReplicatedBackend(ReplicatedUri uri, NodeConnector connector) {
         this.connector = connector;
@@ -122,21 +126,68 @@ public final class ReplicatedBackend implements StoreBackend {
 
     @Override
     public StoreScan openScan() {
-        return new ReplicatedScan(connector, pool, shards);
+        return new ReplicatedScan(connector, pool, shards, isImporting);
     }
 
     @Override
     public boolean setFenced(boolean fenced, long ownerId) {
-        var batch = new ShardWriter.Batch(List.of(), List.of(EntityChange.ofFence(fenced, ownerId)));
         boolean wasFenced = false;
         for (ShardClient shard : shards) {
-            ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
-            wasFenced |= awaitResult(connector.submitOperation(() -> writer.commitBatches(List.of(batch))))
-                    .getFirst()
-                    .outcomes()
-                    .contains(ChangeOutcome.APPLIED_TO_EXISTING);
+            wasFenced |= commitMark(shard, EntityChange.ofFence(fenced, ownerId));
         }
         return wasFenced;
+    }
+
+    @Override
+    public void setImporting(boolean importing) {
+        if (importing) {
+            startImport();
+        } else {
+            shards.forEach(shard -> commitMark(shard, EntityChange.ofImportMark(false)));
+            isImporting = false;
+        }
+    }
+
+    /** Only an empty store stays marked, so that the advice to replace a marked one loses no acknowledged write. */
+    private void startImport() {
+        List<ShardClient> markedShards = new ArrayList<>();
+        try {
+            // Of two commands, the one that marks the first shard marks all.
+            for (ShardClient shard : shards) {
+                if (commitMark(shard, EntityChange.ofImportMark(true))) {
+                    throw new TrimfanException(Code.FAILED_PRECONDITION, "%s", NodeStatus.UNFINISHED_IMPORT_DETAIL);
+                }
+                markedShards.add(shard);
+            }
+            try (StoreScan scan = new ReplicatedScan(connector, pool, shards, true)) {
+                if (!scan.readEntities().isEmpty()) {
+                    throw new TrimfanException(
+                            Code.FAILED_PRECONDITION,
+                            "the feature store is not empty, so another client wrote to it; use a new store");
+                }
+            }
+            isImporting = true;
+        } catch (TrimfanException e) {
+            for (ShardClient shard : markedShards.reversed()) {
+                try {
+                    commitMark(shard, EntityChange.ofImportMark(false));
+                } catch (TrimfanException failure) {
+                    e.addSuppressed(failure);
+                }
+            }
+            throw e;
+        }
+    }
+
+    /** Commits a change of a shard's fence or import mark, and returns whether the shard had that before. */
+    @CanIgnoreReturnValue
+    private boolean commitMark(ShardClient shard, EntityChange change) {
+        ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
+        var batch = new ShardWriter.Batch(List.of(), List.of(change));
+        return awaitResult(connector.submitOperation(() -> writer.commitBatches(List.of(batch))))
+                .getFirst()
+                .outcomes()
+                .contains(ChangeOutcome.APPLIED_TO_EXISTING);
     }
 
     @Override

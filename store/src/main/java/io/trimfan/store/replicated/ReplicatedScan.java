@@ -21,12 +21,14 @@ import java.util.Set;
 /** Scans the shards in turn. Each has a connection of its own, whose closing releases the node's snapshot. */
 final class ReplicatedScan implements StoreScan {
     private final NodeConnector connector;
+    private final Request.Scan request;
     private final Deque<NodeConnection> connections = new ArrayDeque<>();
     private final Map<ShardClient, Long> startIndexes = new HashMap<>();
     private final Set<GroupLayout> layouts = new LinkedHashSet<>();
 
     /** Takes the snapshots of all shards. */
-    ReplicatedScan(NodeConnector connector, ConnectionPool pool, List<ShardClient> shards) {
+    ReplicatedScan(NodeConnector connector, ConnectionPool pool, List<ShardClient> shards, boolean isImporter) {
+        request = new Request.Scan(isImporter);
         this.connector = connector;
         try {
             shards.forEach(shard -> openShard(pool, shard));
@@ -47,7 +49,7 @@ final class ReplicatedScan implements StoreScan {
             if (!pool.isMember(connection) || connection.getStatus().shard() != shard.getShard()) {
                 connection.close("it no longer holds shard " + shard.getShard());
             }
-            return connection.sendRequest(new Request.Scan());
+            return connection.sendRequest(request);
         }));
         page.layouts().forEach(json -> layouts.add(GroupLayout.parse(json)));
     }
@@ -61,8 +63,7 @@ final class ReplicatedScan implements StoreScan {
     public List<EntityChange> readEntities() {
         while (!connections.isEmpty()) {
             NodeConnection connection = connections.element();
-            Reply.ScanPage page =
-                    awaitResult(connector.submitOperation(() -> connection.sendRequest(new Request.Scan())));
+            Reply.ScanPage page = awaitResult(connector.submitOperation(() -> connection.sendRequest(request)));
             if (!page.entities().isEmpty()) {
                 return page.entities();
             }

@@ -58,6 +58,10 @@ public sealed interface Request<R extends Reply> extends StoreMessage {
     /** Commits an encoded {@link io.trimfan.core.change.ChangeBatch}. */
     record Write(byte[] batch) implements Request<Reply.Committed> {}
 
-    /** Continues the connection's scan. The first request opens it, and returns the layouts. */
-    record Scan() implements Request<Reply.ScanPage> {}
+    /**
+     * Continues the connection's scan. The first request opens it, and returns the layouts.
+     *
+     * @param isImporter whether the client has started the shard's unfinished import, and so may read it
+     */
+    record Scan(boolean isImporter) implements Request<Reply.ScanPage> {}
 }

@@ -43,6 +43,7 @@ public final class StoreCodec {
     private static final int SCAN = 71;
     private static final int LIST_IDS = 72;
     private static final int PROBE = 80;
+    private static final int SCAN_BY_IMPORTER = 81;
     private static final int FAILURE = 96;
     private static final int STATUS = 97;
     private static final int ROWS = 98;
@@ -123,7 +124,7 @@ public final class StoreCodec {
                 writeBytes(body, write.batch());
                 yield WRITE;
             }
-            case Request.Scan _ -> SCAN;
+            case Request.Scan scan -> scan.isImporter() ? SCAN_BY_IMPORTER : SCAN;
             case StoreMessage.Probe _ -> PROBE;
             case Reply.Failure failure -> {
                 writeString(body, failure.code().name());
@@ -219,7 +220,7 @@ public final class StoreCodec {
                         SCOPES.get(body.readByte()),
                         body.isReadable() ? Long.valueOf(body.readLongLE()) : null);
             case WRITE -> new Request.Write(readBytes(body));
-            case SCAN -> new Request.Scan();
+            case SCAN, SCAN_BY_IMPORTER -> new Request.Scan(type == SCAN_BY_IMPORTER);
             case PROBE -> new StoreMessage.Probe();
             case FAILURE -> new Reply.Failure(Code.valueOf(readString(body)), readString(body));
             case STATUS, STATUS_WITH_TIME ->

@@ -1,5 +1,6 @@
 package io.trimfan.store.wire;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -74,7 +75,8 @@ final class StoreCodecTest {
         assertThat(createMessages(1, new byte[0], true).stream()
                         .map(Object::getClass)
                         .distinct())
-                .hasSize(Request.class.getPermittedSubclasses().length + Reply.class.getPermittedSubclasses().length);
+                .hasSize(Arrays.stream(StoreMessage.class.getPermittedSubclasses())
+.mapToInt(type -> type.isSealed() ? type.getPermittedSubclasses().length : 1).sum());
     }
 
     private static Frame encodeFrame(long requestId, StoreMessage message) {
@@ -101,7 +103,9 @@ final class StoreCodecTest {
                 new Request.SampleIds(Scope.CANDIDATE, (int) number),
                 new Request.Write(bytes),
                 new Request.ListIds(number, Scope.CANDIDATE, flag ? null : Long.valueOf(number)),
-                new Request.Scan(),
+                new Request.Scan(false),
+                new Request.Scan(true),
+                new StoreMessage.Probe(),
                 new Reply.Failure(Code.TOO_LARGE, "größe"),
                 new Reply.Status(
                         new NodeStatus(
