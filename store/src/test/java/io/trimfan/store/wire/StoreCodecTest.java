@@ -1,6 +1,5 @@
 package io.trimfan.store.wire;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -19,6 +18,7 @@ import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.ProtocolException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -76,7 +76,8 @@ final class StoreCodecTest {
                         .map(Object::getClass)
                         .distinct())
                 .hasSize(Arrays.stream(StoreMessage.class.getPermittedSubclasses())
-.mapToInt(type -> type.isSealed() ? type.getPermittedSubclasses().length : 1).sum());
+                        .mapToInt(type -> type.isSealed() ? type.getPermittedSubclasses().length : 1)
+                        .sum());
     }
 
     private static Frame encodeFrame(long requestId, StoreMessage message) {

@@ -8,6 +8,8 @@ import java.util.List;
 
 /** Old, empty, damaged and full disks, on one node at a time. */
 final class DiskFaults {
+    private static final int SLOW_LINK_KILOBITS_PER_SECOND = 8000;
+
     private DiskFaults() {}
 
     /** The disk is from a moment ago, or from any earlier time of the run. */
@@ -29,6 +31,30 @@ final class DiskFaults {
             node.process().kill();
             node.disk().eraseData();
         });
+    }
+
+    /** A follower or listener with an empty disk must need at most one snapshot, although the leader takes several meanwhile. */
+    static void catchUpSlowly(FaultContext context) {
+        StoreNode leader = context.findLeader();
+        StoreNode node = context.drawElement(context.getStore().listNodes(context.shard()).stream()
+                .filter(other -> !other.equals(leader))
+                .toList());
+        long term = leader.readStatus().path("term").asLong();
+        context.injectFault(Severity.SINGLE, context.describeNode(node), () -> {
+            node.process().kill();
+            node.disk().eraseData();
+            context.getNetwork().runWithLimitedLink(node.getHost(), SLOW_LINK_KILOBITS_PER_SECOND, () -> {
+                node.process().start();
+                node.process().waitForEndpoint("/status");
+                context.sleepBetween(10, 15);
+            });
+        });
+        double snapshotCount = node.readMetric("trimfan_store_snapshots_installed_total");
+        context.printStep("%s installed %.0f snapshots".formatted(node, snapshotCount));
+        if (snapshotCount > 1 && leader.readStatus().path("term").asLong() == term) {
+            throw new IllegalStateException(
+                    "%s installed %.0f snapshots in term %d, expected at most 1".formatted(node, snapshotCount, term));
+        }
     }
 
     static void damageDisk(FaultContext context) {

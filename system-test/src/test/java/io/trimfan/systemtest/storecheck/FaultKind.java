@@ -35,7 +35,8 @@ enum FaultKind {
     FOREIGN_SHARD(3),
     RANDOM_STEPS(10),
     INBOUND_CUT(4),
-    WRONG_CLOCK(4);
+    WRONG_CLOCK(4),
+    SLOW_CATCH_UP(3);
 
     private final int weight;
 
@@ -82,6 +83,7 @@ enum FaultKind {
             case FOREIGN_SHARD -> IdentityFaults.startForeignShard(context);
             case RANDOM_STEPS -> RandomSteps.runSteps(context);
             case INBOUND_CUT -> NetworkFaults.dropInboundConnections(context);
+            case SLOW_CATCH_UP -> DiskFaults.catchUpSlowly(context);
             case WRONG_CLOCK -> ProcessFaults.leadWithWrongClock(context);
         }
     }

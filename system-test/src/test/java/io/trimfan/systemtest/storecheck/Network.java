@@ -64,6 +64,17 @@ final class Network {
         addRule("from %s to %s ipproto 6 dport %d".formatted(source.address, destination.address, port));
     }
 
+    /** Runs {@code action} while {@code host} receives at most {@code kilobitsPerSecond}. */
+    void runWithLimitedLink(Host host, int kilobitsPerSecond, Runnable action) {
+        runCommand("tc qdisc add dev %s root tbf rate %dkbit burst 64k latency 100ms"
+                .formatted(host.name, kilobitsPerSecond));
+        try {
+            action.run();
+        } finally {
+            runCommand("tc qdisc delete dev %s root".formatted(host.name));
+        }
+    }
+
     void healPartitions() {
         rules.forEach(rule -> runCommand("ip rule delete " + rule));
         rules.clear();
