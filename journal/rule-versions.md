@@ -31,6 +31,11 @@ leaves backups in their format.
 It starts in the same way. It changes [redeliveries with a default TTL](k154-replay-restores-expired-group.md),
 [ties after an expiry](k181-ties-after-an-expiry.md) and the [limit on imports](k153-held-updates-exceed-entity-limit.md). Its state is again in reserved records.
 
+## Version 4
+
+It adds the [mark of an unfinished import](k426-unfinished-restore-is-scored.md). It also tells a follower that its leader
+[probes senders](k305-killed-root-write-overtakes.md).
+
 ## Tests
 
 `EarlierReleaseTest` opens a directory and log that 729a25e9 wrote, and compares every entity with that release's own scan.

@@ -175,7 +175,11 @@ public final class ReplicatedBackend implements StoreBackend {
                     e.addSuppressed(failure);
                 }
             }
-            throw e;
+            // A node of an earlier release takes the mark for a malformed batch.
+            throw e.getCode() == Code.INVALID_ARGUMENT
+                    ? new TrimfanException(
+                            Code.UNAVAILABLE, e, "the store cannot mark an unfinished import; upgrade all of its nodes")
+                    : e;
         }
     }
 
