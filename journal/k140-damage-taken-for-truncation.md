@@ -3,12 +3,12 @@
 Found by an independent tester (a model) of model import and feature files. One inverted bit made the decoder miss the end of the last block and read the trailer as data.
 Running out of input counted as truncation, so the rows were written, one with 4715 instead of 471217.
 
-A complete file ends with the size of its last member. If the decoder runs out of input and the last 4 bytes are at most the decoded size plus 16 MiB,
-`CompressedFiles` now refuses the file before any row is read. Refusing every truncated file would be simpler, but would undo a part of K90.
+| Rule | Result |
+| --- | --- |
+| Refuse a file whose last 4 bytes could be the size in a trailer, and write any other up to its truncation | Fixed that file. But one that is both damaged and truncated is byte for byte the truncation of an intact file with other values, so wrong rows were still stored. |
+| Refuse every file that does not decode to its end (chosen) | No unverified row is stored. It deletes `TruncatableStream` and the test of the trailer. |
 
-Test: `TextFormatsTest.gzipFileWithOneInvertedBitWritesNoWrongRow`. Cost: a truncated file writes nothing if its last bytes happen to be that small. For random
-bytes that is 0.4% of small files, and all from 4 GiB. ## Still open
+An option for the old behavior was not added, because `gzip -dc FILE | head -n -1` into a load gives the same rows.
 
-A file that is both damaged and truncated has no checksum. The file of the expected failure, `damagedAndTruncatedGzipFileWritesNoWrongRow`, is
-byte for byte the truncation of an intact file with other values. A load must write the rows before a truncation (K90), so no rule can satisfy both.
-The load does exit with an error, and loading the intact file replaces the rows.
+Tests: `TextFormatsTest.damagedAndTruncatedGzipFileWritesNoWrongRow`, `truncatedCompressedFileWritesNothing` at every length, and `gzipFileWithOneInvertedBitWritesNoWrongRow`.
+What no reader can detect remains: a cut between two members or frames, and damage in a Zstandard frame that was written without a checksum.

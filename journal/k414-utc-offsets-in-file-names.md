@@ -9,7 +9,7 @@
 all of those would refuse hourly exports in parts. It counts as an offset if the JDK's time zone rules have a change from one name's number to the
 other's in the hour that both show.
 
-**Still open,** as part of [K139](k139-partition-order.md): offsets without minutes from different zones, such as `-08` and `-05`, read as sequence numbers.
+**Left open** until [K139](k139-partition-order.md) deleted every order by name: offsets without minutes from different zones, such as `-08` and `-05`, read as sequence numbers.
 
 **Test.** New cases of `DirectoryLoadTest.numbersThatShowNoAgeOrderNoFiles` and `laterFileWinsWithNumbersComparedByValue`.
 

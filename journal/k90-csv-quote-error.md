@@ -6,8 +6,7 @@ Found by an independent tester (a model) of models and files. A field such as `"
 A malformed record within one line is now an invalid row, which `--max-errors` can skip. One that spans lines may have enclosed other rows,
 so it stops the load, after the earlier rows.
 
-A truncated gzip or Zstandard file lost its buffered rows in the same way. `TruncatableStream` defers that error until the last
-complete row has been read. A checksum error is not deferred, since the buffered rows may be the damaged ones.
+A truncated gzip or Zstandard file lost its buffered rows in the same way. That error was deferred until the last complete row had been
+read, which [K140](k140-damage-taken-for-truncation.md) undid.
 
-Tests: `TextFormatsTest.strayQuoteInvalidatesOnlyItsRow`, `unclosedQuoteStopsLoadAfterEarlierRows` and
-`truncatedCompressedFileIsWrittenUpToItsLastCompleteRow`. There is no cost.
+Tests: `TextFormatsTest.strayQuoteInvalidatesOnlyItsRow` and `unclosedQuoteStopsLoadAfterEarlierRows`. There is no cost.

@@ -36,7 +36,7 @@ public final class CatalogInferrer {
     public static Draft inferFeatures(List<Path> paths, ReadOptions options, Scope scope, String group)
             throws IOException {
         Profiler profiler = new Profiler(options);
-        for (InputFile file : FeatureFiles.listFiles(paths)) {
+        for (InputFile file : FeatureFiles.listFiles(paths, /* isOrdered= */ false)) {
             profiler.profileFile(file.path());
         }
         if (profiler.rowCount == 0) {

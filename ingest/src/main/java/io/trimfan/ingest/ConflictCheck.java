@@ -147,9 +147,8 @@ final class ConflictCheck implements Closeable {
             InputFile file = files.get(digest.fileIndex());
             if (digest.valueHash() != last.valueHash() && !file.isOrderedBefore(lastFile)) {
                 throw invalidArgument(
-                        "id %d has different values in %s and %s, whose order does not show which is newer; load the"
-                                + " files one at a time, oldest first, give the rows distinct times with --event-time-column,"
-                                + " or pass --last-file-wins to store the second file's row",
+                        "id %d has different values in %s and %s, and nothing says which is newer; give the rows distinct times"
+                                + " with --event-time-column, or pass --last-file-wins and list the two in separate arguments, oldest first",
                         key.id(), file.path(), lastFile.path());
             }
         }

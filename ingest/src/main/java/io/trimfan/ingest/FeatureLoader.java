@@ -67,7 +67,8 @@ public final class FeatureLoader {
             LoadRate rate,
             LoadListener listener)
             throws IOException {
-        return new FeatureLoader(catalog, options, store, rate).runLoad(FeatureFiles.listFiles(paths), listener);
+        return new FeatureLoader(catalog, options, store, rate)
+                .runLoad(FeatureFiles.listFiles(paths, options.lastFileWins()), listener);
     }
 
     private LoadSummary runLoad(List<InputFile> files, LoadListener listener) throws IOException {
@@ -75,7 +76,7 @@ public final class FeatureLoader {
         Set<String> errors = new LinkedHashSet<>();
         RowPipeline pipeline = new RowPipeline(options, schema, listener, (_, rows) -> writeRows(rows));
         try (staleEventFilter) {
-            if (!options.lastFileWins() && ConflictCheck.isRequired(files)) {
+            if (options.events().operation() != Operation.DELETE && ConflictCheck.isRequired(files)) {
                 checkNoConflict(files, errors);
             }
             pipeline.readFiles(Lists.transform(files, InputFile::path));
@@ -130,7 +131,7 @@ public final class FeatureLoader {
                             > 1) {
                 throw TrimfanException.invalidArgument(
                         "%s is a pipe in a directory, and cannot be read twice to check files that have no order; pass it"
-                                + " as an argument of its own, or pass --last-file-wins",
+                                + " as an argument of its own",
                         file.path());
             }
         }

@@ -12,7 +12,7 @@ import java.util.List;
  * @param groupNames the groups to replace; if empty, the scope's implicit group, or for an update all of its groups
  * @param ignoreUnknownKeys whether a JSON line may have keys that are not features of the scope
  * @param maxErrorCount how many invalid rows are skipped; the next one stops the load
- * @param lastFileWins whether the order in which files are read is that of their age, whatever their names
+ * @param lastFileWins whether the paths are given oldest first. The files below one directory have no order even then.
  */
 public record LoadOptions(
         Scope scope,

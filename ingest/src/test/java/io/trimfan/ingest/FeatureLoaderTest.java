@@ -68,14 +68,16 @@ class FeatureLoaderTest {
     }
 
     @Test
-    void lastRowOfDirectoryWins() throws IOException {
+    void lastRowOfOrderedDirectoriesWins() throws IOException {
         load.writeText("export/day=2/part-0.csv", "id,age,ctr_7d,tags\n1,2,,\n1,3,,\n");
         load.writeText("export/day=1/part-0.jsonl", createRows(Set.of()));
         load.writeText("export/day=1/part-1.jsonl", "");
         load.writeText("export/day=1/.part-0.jsonl.crc", "checksum");
-        load.writeText("export/_temporary/part-9.csv", "incomplete");
+        load.writeText("export/day=1/_temporary/part-9.csv", "incomplete");
+        load.lastFileWins = true;
 
-        LoadSummary summary = load.loadFile(load.directory.resolve("export"));
+        LoadSummary summary = load.loadFiles(
+                List.of(load.directory.resolve("export/day=1"), load.directory.resolve("export/day=2")), load.store);
 
         assertThat(summary.error()).isNull();
         assertThat(summary.completedFileCount()).isEqualTo(3);

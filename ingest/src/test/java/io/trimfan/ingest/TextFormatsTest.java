@@ -40,7 +40,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextFormatsTest {
     private static final String HEADER = "id,ctr_7d,age,tags\n";
@@ -99,23 +98,20 @@ class TextFormatsTest {
 
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void truncatedCompressedFileIsWrittenUpToItsLastCompleteRow(boolean isGzip, boolean isCsv) throws IOException {
-        load.features = List.of(AGE);
-        String text =
-                isCsv ? "id,age\n1,11\n2,22\n3,3" : "{\"id\":1,\"age\":11}\n{\"id\":2,\"age\":22}\n{\"id\":3,\"age\":3";
+    void truncatedCompressedFileWritesNothing(boolean isGzip, boolean isCsv) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        Path file = load.directory.resolve("rows");
         try (OutputStream output = isGzip ? new GZIPOutputStream(bytes, true) : new ZstdOutputStream(bytes)) {
-            output.write(text.getBytes(UTF_8));
+            output.write((isCsv ? CSV : JSON_LINES).getBytes(UTF_8));
             output.flush();
-            Files.write(file, bytes.toByteArray());
         }
 
-        LoadSummary summary = load.loadFile(file);
+        for (int length = 4; length < bytes.size(); length++) {
+            LoadSummary summary = load.loadFile(
+                    Files.write(load.directory.resolve("rows"), Arrays.copyOf(bytes.toByteArray(), length)));
 
-        assertThat(summary.error()).contains("corrupt");
-        assertThat(summary.writtenRowCount()).isEqualTo(2);
-        assertThat(load.fetchValues(3)).isNull();
+            assertThat(summary.error()).as("length=%d", length).contains("corrupt");
+            assertThat(summary.writtenRowCount()).isZero();
+        }
     }
 
     @ParameterizedTest
@@ -168,7 +164,6 @@ class TextFormatsTest {
     }
 
     @Test
-    @ExpectedToFail("K140: a truncated gzip file has no checksum that would show its damage")
     void damagedAndTruncatedGzipFileWritesNoWrongRow() throws IOException {
         load.features = List.of(AGE);
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();

@@ -123,7 +123,7 @@ final class DeleteCommand implements Callable<Integer> {
                 /* ignoreUnknownKeys= */ true,
                 0,
                 events,
-                /* lastFileWins= */ true);
+                /* lastFileWins= */ false);
         LoadSummary summary = FeatureLoader.loadFiles(files, Catalog.EMPTY, options, store, LoadListener.NONE);
         Result result = Result.of(summary.outcomeCounts());
         if (summary.error() != null) {

@@ -66,8 +66,8 @@ final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--last-file-wins",
             description =
-                    "If files disagree on an ID, store the row that is read last. Default: refuse them, unless their"
-                            + " names or the order of the arguments show which is newer.")
+                    "The arguments are listed oldest first, so a later one's row replaces an earlier one's. Default: refuse"
+                            + " files that disagree on an ID. The files of one directory must always agree.")
     private boolean lastFileWins;
 
     @Option(names = "--update", description = "Change only the features that a row has. Creates no entity or group.")

@@ -76,7 +76,7 @@ final class CsvReader implements FeatureFileReader {
                 .forEach(numericColumns::set);
         headerCheck = new CsvHeaderCheck(names, idIndex, numericColumns);
         tokenizer = new CsvTokenizer(
-                input.openReader(),
+                input.reader(),
                 separator,
                 csvQuotes,
                 csvStrings == CsvStrings.NORMALIZED ? new BitSet() : stringColumns);

@@ -23,29 +23,29 @@ public final class FeatureFiles {
     private FeatureFiles() {}
 
     /**
-     * Replaces each directory by the files below it, in {@link PathOrder}. Names that start with a dot or an underscore
+     * Replaces each directory by the files below it, sorted by path. Names that start with a dot or an underscore
      * are skipped unless they are partitions, as in Spark.
+     *
+     * @param isOrdered whether each of {@code paths} is newer than those before it. Otherwise only a pipe has such an order.
      */
-    public static List<InputFile> listFiles(List<Path> paths) throws IOException {
+    public static List<InputFile> listFiles(List<Path> paths, boolean isOrdered) throws IOException {
         List<InputFile> files = new ArrayList<>();
-        int sortedRunIndex = 0;
+        int orderIndex = 0;
         for (int index = 0; index < paths.size(); index++) {
             Path path = paths.get(index);
-            if (index > 0
-                    && (InputFile.isPipe(path)
-                            || InputFile.isPipe(paths.get(index - 1))
-                            || !PathOrder.mayBeWildcardOrder(paths.get(index - 1), path))) {
-                sortedRunIndex++;
+            if (index > 0 && (isOrdered || InputFile.isPipe(path) || InputFile.isPipe(paths.get(index - 1)))) {
+                orderIndex++;
             }
             try (Stream<Path> entries = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
                 List<Path> found = entries.filter(
                                 entry -> !Files.isDirectory(entry) && !isHidden(path.relativize(entry)))
+                        .sorted()
                         .toList();
                 if (found.isEmpty()) {
                     throw invalidArgument("directory %s contains no feature files", path);
                 }
-                for (Path file : PathOrder.sortPaths(found)) {
-                    files.add(new InputFile(file, index, sortedRunIndex));
+                for (Path file : found) {
+                    files.add(new InputFile(file, index, orderIndex));
                 }
             }
         }

@@ -7,9 +7,9 @@ import java.nio.file.Path;
  * A file to read.
  *
  * @param argumentIndex the index, among the paths that the user gave, of the one at or below which the file was found
- * @param sortedRunIndex equal for consecutive arguments in alphabetical order, which one shell wildcard may have produced
+ * @param orderIndex higher for a file that the user has declared to be newer. Names never decide that.
  */
-public record InputFile(Path path, int argumentIndex, int sortedRunIndex) {
+public record InputFile(Path path, int argumentIndex, int orderIndex) {
     /** Whether reading {@code path} consumes its content. */
     public static boolean isPipe(Path path) {
         return path.startsWith("/dev/stdin")
@@ -17,8 +17,8 @@ public record InputFile(Path path, int argumentIndex, int sortedRunIndex) {
                 || !(Files.isRegularFile(path) || Files.isDirectory(path));
     }
 
-    /** Whether the user's arguments or the files' names say that {@code later}, which is read later, is newer. */
+    /** Whether the rows of {@code later} may replace those of this file. */
     public boolean isOrderedBefore(InputFile later) {
-        return sortedRunIndex != later.sortedRunIndex || PathOrder.isOlderByName(path, later.path);
+        return orderIndex < later.orderIndex;
     }
 }

@@ -10,24 +10,21 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
-import org.apache.commons.io.input.ProxyReader;
 
 /** The characters of a text file or pipe, which may be compressed. */
-record TextInput(BufferedReader reader, TruncatableStream source, CountingInputStream fileStream, long fileSize)
-        implements Closeable {
+record TextInput(BufferedReader reader, CountingInputStream fileStream, long fileSize) implements Closeable {
     private static final int BUFFER_SIZE = 1 << 16;
 
     static TextInput open(Path file) throws IOException {
         CountingInputStream fileStream = new CountingInputStream(openBytes(file));
         try {
-            TruncatableStream source = CompressedFiles.decompressStream(new BufferedInputStream(fileStream));
+            InputStream source = CompressedFiles.decompressStream(new BufferedInputStream(fileStream));
             BufferedInputStream content = new BufferedInputStream(source);
             FileSignatures.checkSupported(FileSignatures.peekPrefix(content));
             BOMInputStream text = BOMInputStream.builder()
@@ -37,7 +34,6 @@ record TextInput(BufferedReader reader, TruncatableStream source, CountingInputS
             Charset charset = Charset.forName(requireNonNullElse(text.getBOMCharsetName(), "UTF-8"));
             return new TextInput(
                     new BufferedReader(new InputStreamReader(text, charset), BUFFER_SIZE),
-                    source,
                     fileStream,
                     Files.size(file));
         } catch (IOException | RuntimeException e) {
@@ -56,25 +52,10 @@ record TextInput(BufferedReader reader, TruncatableStream source, CountingInputS
         }
     }
 
-    /** Returns the remaining characters. It throws in place of the end of a truncated file. */
-    Reader openReader() {
-        return new ProxyReader(reader) {
-            @Override
-            protected void afterRead(int count) throws IOException {
-                if (count < 0) {
-                    source.checkComplete();
-                }
-            }
-        };
-    }
-
-    /** Reads {@code maxLength} characters, or fewer at the end of the file. Throws if a truncated file has no more. */
+    /** Reads {@code maxLength} characters, or fewer at the end of the file. */
     String readText(int maxLength) throws IOException {
         char[] characters = new char[maxLength];
         int length = IOUtils.read(reader, characters);
-        if (length == 0) {
-            source.checkComplete();
-        }
         return new String(characters, 0, length);
     }
 
